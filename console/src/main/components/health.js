@@ -59,7 +59,7 @@ export function WitnessNotice({ region, witness: { state, address, problem } }) 
     ],
     unreachable: `It is unreachable: ${problem}.`,
     refused: `It refuses: ${problem}.`,
-    no_quorum: 'The region has no ZooKeeper quorum.',
+    no_quorum: problem ? `It is not contacted: ${problem}.` : 'The region has no ZooKeeper quorum.',
   }[state];
   const title = `${region} has no lease at the witness ${address}, and takes over nothing automatically.`;
   return cause && h(Notice, { tone: 'warning', title }, cause);

@@ -109,6 +109,15 @@ record RegionCaches(
                 .toList();
     }
 
+    /** Counts the running storage nodes that report no hung disk. */
+    int countWorkingNodes() {
+        return (int) nodes.getValues().values().stream()
+                .filter(NodeRegistration::storage)
+                .map(node -> liveNodes.getValues().get(node.name()))
+                .filter(liveness -> liveness != null && !hasHungDisk(liveness))
+                .count();
+    }
+
     List<NodeStatus> listNodes() {
         return listNodes(_ -> true);
     }

@@ -88,7 +88,10 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         caches = RegionCaches.createCaches(curator, fatalHandler);
         pairing = new Pairing(curator, caches);
         witnessStore = new ZooKeeperWitnessStore(
-                curator, caches.witness(), () -> isConnected() && getCacheAge().compareTo(MAX_QUORUM_SILENCE) < 0);
+                curator,
+                caches.witness(),
+                () -> isConnected() && getCacheAge().compareTo(MAX_QUORUM_SILENCE) < 0,
+                caches::countWorkingNodes);
         NodeRegistration registration = currentRegistration.get();
         nodeName = registration.name();
         reporter = new StorageReporter(curator, registration.capacityBytes());

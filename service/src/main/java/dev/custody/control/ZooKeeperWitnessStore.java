@@ -5,6 +5,7 @@ import static dev.custody.control.Znodes.CBOR;
 import dev.custody.witness.RegionWitness;
 import dev.custody.witness.WitnessStore;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.curator.framework.CuratorFramework;
@@ -12,7 +13,11 @@ import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link RegionWitness} in one znode, which the first change creates. */
-record ZooKeeperWitnessStore(CuratorFramework curator, ZnodeCache<RegionWitness> cache, BooleanSupplier quorumCheck)
+record ZooKeeperWitnessStore(
+        CuratorFramework curator,
+        ZnodeCache<RegionWitness> cache,
+        BooleanSupplier quorumCheck,
+        IntSupplier workingNodeCounter)
         implements WitnessStore {
     private static final String NAME = "state";
     private static final String PATH = Znodes.WITNESS + "/" + NAME;
@@ -25,6 +30,11 @@ record ZooKeeperWitnessStore(CuratorFramework curator, ZnodeCache<RegionWitness>
     @Override
     public boolean hasQuorum() {
         return quorumCheck.getAsBoolean();
+    }
+
+    @Override
+    public int countWorkingNodes() {
+        return workingNodeCounter.getAsInt();
     }
 
     @Override

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param address null if the pair has no witness
  * @param settingsVersion equal in both regions once a change is complete; 0 if there has been none
  * @param revokedRegion was revoked, and has not reached its peer since
- * @param problem why the state is {@code unreachable} or {@code refused}
+ * @param problem why the state is {@code unreachable} or {@code refused}, or {@code no_quorum} although ZooKeeper has one
  */
 public record WitnessStatus(
         @Nullable String address,
@@ -26,7 +26,7 @@ public record WitnessStatus(
         AWAITING_PEER,
         UNREACHABLE,
         REFUSED,
-        /** The node has no ZooKeeper quorum, so it does not renew the lease. */
+        /** The node has no ZooKeeper quorum, or no group of its region can commit, so it does not renew the lease. */
         NO_QUORUM
     }
 }

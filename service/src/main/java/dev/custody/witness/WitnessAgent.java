@@ -18,6 +18,12 @@ public final class WitnessAgent {
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
     private static final long NO_DEMAND = -1;
 
+    /** With fewer, no group can commit, and a lease would only keep the peer from taking over. */
+    private static final int MIN_WORKING_NODE_COUNT = 2;
+
+    /** Nodes lose and regain the witness at different times, which must cause no handover. */
+    private static final long MIN_STABLE_MILLIS = 5_000;
+
     /** A witness of 0.4.0 fails each request that asks for the peer's silence, so only a few renewals may ask it. */
     private static final long SILENCE_QUERY_BACKOFF_MILLIS = 10_000;
 
@@ -46,6 +52,10 @@ public final class WitnessAgent {
     private long nextSilenceQueryMillis = Long.MIN_VALUE;
 
     private volatile @Nullable Lease lease;
+
+    /** Since then, renewals have followed each other within {@link #MIN_STABLE_MILLIS}. */
+    private volatile long seriesStartMillis;
+
     private volatile WitnessStatus status = WitnessStatus.NONE;
     private BooleanSupplier reachesPeer = () -> false;
 
@@ -76,6 +86,20 @@ public final class WitnessAgent {
                         && current.revocation() <= waivedRevocation
                 ? Math.max(0, current.endMillis() - nowMillis)
                 : 0;
+    }
+
+    /** Returns whether this node has a lease, whatever revocation it follows. */
+    public boolean hasLease(long nowMillis) {
+        return measureLeaseMillis(getSettings().getSettingsVersion(), Long.MAX_VALUE, nowMillis) > 0;
+    }
+
+    /** Returns whether this node has renewed its lease for some seconds, and still does. */
+    public boolean hasStableLease(long nowMillis) {
+        return isRenewedRecently(nowMillis) && nowMillis - seriesStartMillis >= MIN_STABLE_MILLIS;
+    }
+
+    private boolean isRenewedRecently(long nowMillis) {
+        return hasLease(nowMillis + Leases.HOLDER_MILLIS - MIN_STABLE_MILLIS);
     }
 
     /** Returns whether the peer is under a later revocation than {@code waivedRevocation}, and asks for one if it is not. */
@@ -119,6 +143,12 @@ public final class WitnessAgent {
             scheduleRenewal();
             return;
         }
+        if (store.countWorkingNodes() < MIN_WORKING_NODE_COUNT) {
+            status = describeContact(
+                    entry, State.NO_QUORUM, "fewer than two storage nodes run and have a disk that answers");
+            scheduleRenewal();
+            return;
+        }
         long requestMillis = loop.getMonotonicMillis();
         boolean asksPeerSilence = requestMillis >= nextSilenceQueryMillis && requestMillis < silenceQueryEndMillis;
         var request = new WitnessRequest(
@@ -151,6 +181,9 @@ public final class WitnessAgent {
         }
         WitnessRecord record = reply.record();
         if (reply.grantsLease()) {
+            if (!isRenewedRecently(requestMillis)) {
+                seriesStartMillis = requestMillis;
+            }
             Long silenceMillis = reply.peerSilenceMillis();
             lease = new Lease(
                     record.settingsVersion(),

@@ -850,7 +850,7 @@ components:
         settings_version: {type: integer, format: int64, description: Equal in both regions once a change is complete}
         state: {$ref: '#/components/schemas/WitnessStatus.State'}
         revoked_region: {type: [string, 'null'], description: A region whose lease was revoked and that has not reached its peer since}
-        problem: {type: [string, 'null'], description: Why the state is unreachable or refused}
+        problem: {type: [string, 'null'], description: Why the state is unreachable or refused; or no_quorum although ZooKeeper has one}
     WitnessStatus.State:
       type: string
       enum: [none, leased, awaiting_peer, unreachable, refused, no_quorum]

@@ -1,9 +1,11 @@
 package dev.custody.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.custody.control.Maintenance.GroupRecoveryResult;
+import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.TestEnsemble;
 import dev.custody.model.FeatureLevels;
 import dev.custody.model.Names;
@@ -14,6 +16,7 @@ import dev.custody.replication.Catalog;
 import dev.custody.replication.CopyReport;
 import dev.custody.replication.ReplicaManager;
 import dev.custody.replication.ReplicationMessage.LogReport;
+import dev.custody.witness.WitnessStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,7 +58,7 @@ class CatalogRollbackTest {
         assertThat(catalog.isNodeListConfirmed(1)).isFalse();
 
         assertThat(maintenance
-                        .recoverRegion(List.of(), List.of("n9"), null, false)
+                        .recoverRegion("first", List.of(), List.of("n9"), null, false)
                         .message())
                 .contains("[n1, n2, n3, n9]");
 
@@ -63,6 +67,71 @@ class CatalogRollbackTest {
         await().atMost(TestEnsemble.TIMEOUT)
                 .untilAsserted(() -> assertThat(maintenance.listStallingNodes(node.listPlacements()))
                         .contains("n9"));
+    }
+
+    @Test
+    void repeatedRequestConfirmsNoLaterRecovery() throws Exception {
+        Maintenance maintenance = createMaintenance(region.startPairedNodes(1).getFirst());
+        recoverStore(maintenance);
+        maintenance.recoverRegion("first", List.of(), List.of(), null, false);
+        recoverStore(maintenance);
+
+        assertThatThrownBy(() -> maintenance.recoverRegion("first", List.of(), List.of(), null, false))
+                .hasMessageContaining("request first has already recovered");
+
+        assertThat(maintenance.getRecoveryStatus().awaitsNodeList()).isTrue();
+    }
+
+    @Test
+    void repeatedRequestOrdersNoRecoveryAfterSecondLossOfQuorum(@TempDir Path directory) throws Exception {
+        try (var members = new TestEnsemble(directory, "a", "b", "c")) {
+            members.startMembers("a", "b", "c");
+            members.awaitServing();
+            try (var node = region.startNodeIn(members.getEnsemble(), "n1")) {
+                Supplier<Maintenance> maintenance = () -> node.createMaintenance(
+                        new EnsembleAccess(members.getEnsemble(), members.getMember("a")),
+                        (_, _) -> new CompletableFuture<>());
+                members.stopMembers("a", "b", "c");
+                members.startMembers("a", "b");
+                await().atMost(TestEnsemble.TIMEOUT)
+                        .ignoreExceptions()
+                        .until(
+                                () -> maintenance
+                                        .get()
+                                        .recoverRegion("first", List.of("c"), List.of("n9"), null, false),
+                                _ -> true);
+                Catalog catalog = node.createCatalog(0, region.getLoops().getLoop(0));
+                await().atMost(TestEnsemble.TIMEOUT)
+                        .until(() -> catalog.listStorageNodes().contains("n9"));
+                members.stopMembers("a", "b");
+                members.startMembers("a", "b");
+                await().atMost(TestEnsemble.TIMEOUT)
+                        .ignoreExceptions()
+                        .until(
+                                () -> maintenance.get().recoverRegion("second", List.of(), List.of(), null, true),
+                                _ -> true);
+
+                assertThatThrownBy(() -> maintenance.get().recoverRegion("first", List.of("c"), List.of(), null, false))
+                        .hasMessageContaining("request first has already recovered");
+            }
+        }
+    }
+
+    private void recoverStore(Maintenance maintenance) throws IOException {
+        region.recoverStore();
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() -> maintenance.getRecoveryStatus().awaitsNodeList());
+    }
+
+    @Test
+    void countsOnlyRunningStorageNodesWhoseDisksAnswerForTheWitness() throws InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
+        WitnessStore store = region.startGateway("gateway").getWitnessStore();
+        await().atMost(TestEnsemble.TIMEOUT).until(() -> store.countWorkingNodes() == 3);
+
+        nodes.getFirst().setLocalBoot(1, () -> true, () -> false);
+
+        await().atMost(TestEnsemble.TIMEOUT).until(() -> store.countWorkingNodes() == 2);
     }
 
     @Test

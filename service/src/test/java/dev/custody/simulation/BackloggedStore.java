@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 public class BackloggedStore implements ShardStore {
     private final ShardStore delegate;
     private boolean isBacklogForced;
+    private boolean isHung;
 
     public BackloggedStore(ShardStore delegate) {
         this.delegate = delegate;
@@ -23,19 +24,30 @@ public class BackloggedStore implements ShardStore {
         isBacklogForced = isBacklogged;
     }
 
+    /** No later sync or probe completes. */
+    public void hangDisk() {
+        isHung = true;
+    }
+
     @Override
     public void sync(Runnable callback) {
-        delegate.sync(callback);
+        if (!isHung) {
+            delegate.sync(callback);
+        }
     }
 
     @Override
     public void sync(UUID groupId, Runnable callback) {
-        delegate.sync(groupId, callback);
+        if (!isHung) {
+            delegate.sync(groupId, callback);
+        }
     }
 
     @Override
     public void probeDisk(Runnable callback) {
-        delegate.probeDisk(callback);
+        if (!isHung) {
+            delegate.probeDisk(callback);
+        }
     }
 
     @Override

@@ -66,7 +66,7 @@ final class SimulatedRegion {
         this.link = link;
         this.network = new NetworkFabric(scheduler);
         this.catalog = new CatalogStore(scheduler);
-        this.witnessStore = new SimulatedWitnessStore(pair, catalog);
+        this.witnessStore = new SimulatedWitnessStore(pair, catalog, nodes);
         catalog.setPlacementRequestHandler(this::placeGroup);
         listNodeNames().forEach(name -> nodes.add(new SimulatedNode(name, this, scheduler)));
         nodes.forEach(SimulatedNode::start);

@@ -8,14 +8,21 @@ import dev.custody.witness.RegionWitness;
 import dev.custody.witness.WitnessAgent;
 import dev.custody.witness.WitnessChannel;
 import dev.custody.witness.WitnessStore;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /** A region's stored witness entry, and its nodes' agents. They run only once the region has a channel. */
 final class SimulatedWitnessStore {
     private final RegionPair pair;
     private final CatalogStore catalog;
+    private final List<SimulatedNode> nodes;
+    private final Set<String> nodesWithoutPath = new HashSet<>();
     private final Map<String, Runnable> agentStarters = new TreeMap<>();
     private RegionWitness entry = RegionWitness.NONE;
     private WitnessChannel channel;
@@ -43,6 +50,13 @@ final class SimulatedWitnessStore {
         }
 
         @Override
+        public int countWorkingNodes() {
+            return (int) nodes.stream()
+                    .filter(node -> node.isAlive() && !node.getReplicaManager().isDiskHung())
+                    .count();
+        }
+
+        @Override
         public boolean tryUpdateEntry(UnaryOperator<RegionWitness> update) {
             if (hasQuorum()) {
                 updateEntry(update);
@@ -51,14 +65,20 @@ final class SimulatedWitnessStore {
         }
     }
 
-    SimulatedWitnessStore(RegionPair pair, CatalogStore catalog) {
+    SimulatedWitnessStore(RegionPair pair, CatalogStore catalog, List<SimulatedNode> nodes) {
+        this.nodes = nodes;
         this.pair = pair;
         this.catalog = catalog;
     }
 
     WitnessAgent createAgent(String nodeName, SimulatedEventLoop loop, Network link) {
         var agent = new WitnessAgent(
-                loop, new NodeView(nodeName), (address, request) -> channel.sendRequest(address, request), () -> pair);
+                loop,
+                new NodeView(nodeName),
+                (address, request) -> nodesWithoutPath.contains(nodeName)
+                        ? CompletableFuture.failedFuture(new IOException("no route"))
+                        : channel.sendRequest(address, request),
+                () -> pair);
         Runnable starter = () ->
                 loop.execute(() -> agent.start(() -> link.listNodes().stream().anyMatch(link::isReachable)));
         agentStarters.put(nodeName, starter);
@@ -71,6 +91,10 @@ final class SimulatedWitnessStore {
     void startAgents(WitnessChannel newChannel) {
         channel = newChannel;
         agentStarters.values().forEach(Runnable::run);
+    }
+
+    void cutPath(String nodeName) {
+        nodesWithoutPath.add(nodeName);
     }
 
     RegionWitness getEntry() {

@@ -59,6 +59,80 @@ final class WitnessScenarioTest {
     }
 
     @Test
+    void takesOverFromARegionWhoseDisksAllHang() {
+        startSites(PERIOD, OnIsolation.HOLD);
+        pair.north
+                .region()
+                .listNodes()
+                .forEach(node -> node.getProcess().store().hangDisk());
+        sites.runFor(90);
+
+        assertThat(sites.getSouthState()).isEqualTo(CustodyState.ACTIVE);
+        sites.checkSingleWriter();
+    }
+
+    @Test
+    void oneHungDiskDuringACutCausesNoTakeover() {
+        startSites(PERIOD, OnIsolation.HOLD);
+        pair.cutLink();
+        pair.findPrimary(pair.north).getProcess().store().hangDisk();
+        sites.runFor(90);
+
+        assertThat(sites.witness.getRecord().revocations()).isEmpty();
+    }
+
+    @Test
+    void primaryThatAloneLosesTheWitnessHandsOverDuringACut() {
+        startSites(PERIOD, OnIsolation.HOLD);
+        SimulatedNode firstPrimary = pair.findPrimary(pair.north);
+        pair.north.region().getWitnessStore().cutPath(firstPrimary.getName());
+        sites.runFor(20);
+        assertThat(pair.findPrimary(pair.north)).isSameAs(firstPrimary);
+
+        pair.cutLink();
+        sites.runFor(15);
+        long term = getNorthTerm();
+        startMillis = sites.getTimeMillis();
+        sites.runFor(90);
+
+        checkUndisturbed();
+        assertThat(getNorthTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void standbyWhosePrimaryAloneLosesTheWitnessTakesOver() {
+        startSites(PERIOD, OnIsolation.HOLD);
+        pair.south
+                .region()
+                .getWitnessStore()
+                .cutPath(pair.findPrimary(pair.south).getName());
+        pair.north.region().listNodes().forEach(SimulatedNode::crash);
+        sites.runFor(60);
+
+        assertThat(sites.getSouthState()).isEqualTo(CustodyState.ACTIVE);
+    }
+
+    @Test
+    void outageOfTheWitnessDuringACutMovesNoPrimary() {
+        startSites(PERIOD, OnIsolation.HOLD);
+        long term = getNorthTerm();
+        pair.cutLink();
+        for (int outageSeconds : new int[] {4, 9, 12, 30}) {
+            sites.runFor(20);
+            sites.witness.getLoop().kill();
+            sites.runFor(outageSeconds);
+            sites.witness.restartProcess();
+        }
+        sites.runFor(20);
+
+        assertThat(getNorthTerm()).isEqualTo(term);
+    }
+
+    private long getNorthTerm() {
+        return pair.north.region().getCatalog().listPlacements().getFirst().term();
+    }
+
+    @Test
     void loneSurvivorNeedsNoWitness() {
         takeOverFromIsolatedNorth();
         long lossMillis = sites.getTimeMillis();

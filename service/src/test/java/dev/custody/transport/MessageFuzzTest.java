@@ -166,7 +166,7 @@ final class MessageFuzzTest {
                                         false)),
                         new RelayMessage.Envelope(RawPeer.ID, "a", TestNode.BULK_FLOW, new byte[] {1, 2, 3}),
                         new RelayMessage.RouteProbe(RawPeer.ID, "a", true),
-                        new PathMessage.LinkAnswer(true, List.of("south-1")),
+                        new PathMessage.LinkAnswer(true, List.of("south-1"), true),
                         new GroupMessage.SpaceReservation(id, 1, 1, false),
                         new GroupMessage.SpaceAnswer(1, -1, false, false),
                         new GroupMessage.ClientsQuery(1, "g"),

@@ -40,7 +40,10 @@ final class WitnessReport {
             case UNREACHABLE ->
                 "unreachable (%s), so %s takes over nothing automatically".formatted(status.problem(), region);
             case REFUSED -> "refused: " + status.problem();
-            case NO_QUORUM -> "not contacted without a ZooKeeper quorum";
+            case NO_QUORUM ->
+                status.problem() == null
+                        ? "not contacted without a ZooKeeper quorum"
+                        : "not contacted: " + status.problem();
         };
     }
 }

@@ -2,6 +2,7 @@ package dev.custody.group.peer;
 
 import dev.custody.group.peer.PathMessage.Observation;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.state.GroupState;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.transport.Network;
 import java.util.ArrayDeque;
@@ -9,10 +10,16 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Predicate;
 
-/** Only a primary uses the link, so this moves the role to a follower that reaches the peer while this node does not. */
+/**
+ * Only a primary uses the link and the witness, so this moves the role to a follower that reaches the peer, or in a cut the
+ * witness, while this node does not.
+ */
 public final class LinkHandover {
     /** The replicas probe at different times, so one of them is always the first to reach a new primary of the peer. */
     private static final long MIN_REACHABLE_MILLIS = 1_500;
+
+    /** By then, a replica that reaches the peer has had a reply to its probes. */
+    private static final long MIN_SILENCE_MILLIS = 1_500;
 
     private static final long HANDOVER_TIMEOUT_MILLIS = 6_000;
 
@@ -42,8 +49,11 @@ public final class LinkHandover {
                 && context.getLog().listSuccessorNodes().stream().anyMatch(paths::mayHaveLink);
     }
 
-    /** Returns whether {@code nodeName} is known to reach the peer's replicas as well as this node does. */
+    /** Returns whether {@code nodeName} is known to reach the peer's replicas and the witness as well as this node does. */
     public boolean hasEqualLink(String nodeName) {
+        if (dependsOnWitness() && hasWitnessLease() && !paths.reachesWitness(nodeName)) {
+            return false;
+        }
         return !context.isLinkUp()
                 || (!stalledNodes.contains(nodeName)
                         && paths.reachesPeerNode(nodeName, _ -> true)
@@ -66,11 +76,32 @@ public final class LinkHandover {
     }
 
     void advance(long nowMillis) {
-        context.getLog().requestHandover(listSuccessors());
+        List<String> successors = listSuccessors();
+        context.getLog().requestHandover(successors.isEmpty() ? listSuccessorsForLostWitness() : successors);
         while (!waitingTasks.isEmpty()
                 && (nowMillis >= waitingTasks.element().deadlineMillis() || !isHandoverExpected())) {
             waitingTasks.remove().task().run();
         }
+    }
+
+    /** Returns whether only the witness can release the group's writes, or allow its automatic takeover. */
+    private boolean dependsOnWitness() {
+        GroupState state = context.getCommitted();
+        return contact.isSilenceConfirmed(MIN_SILENCE_MILLIS)
+                && (state.getCustody().current().isStandby() ? state.isTakeoverArmed() : state.needsWriteLease());
+    }
+
+    private boolean hasWitnessLease() {
+        return context.getWitness().hasLease(context.getLoop().getMonotonicMillis());
+    }
+
+    private List<String> listSuccessorsForLostWitness() {
+        if (!dependsOnWitness() || context.getWitness().getSettings().address() == null || hasWitnessLease()) {
+            return List.of();
+        }
+        return context.getLog().listSuccessorNodes().stream()
+                .filter(paths::reachesWitness)
+                .toList();
     }
 
     /** Either end of a path may lose the data. The receiver moves first, and the sender once a second receiver has not helped. */

@@ -29,9 +29,12 @@ public sealed interface PathMessage extends Message {
     @Wire(111)
     record LinkQuery() implements NodePairMessage {}
 
-    /** {@code stablePeerNodes} have been reachable without interruption for some seconds. */
+    /** {@code stablePeerNodes} and, with {@code reachesWitness}, the witness have been reachable without interruption for some seconds. */
     @Wire(112)
-    record LinkAnswer(@Wire(1) boolean isLinkUp, @Wire(2) List<String> stablePeerNodes) implements NodePairMessage {}
+    record LinkAnswer(
+            @Wire(1) boolean isLinkUp,
+            @Wire(2) List<String> stablePeerNodes,
+            @Wire(3) boolean reachesWitness) implements NodePairMessage {}
 
     /** Asks a node of the peer region which of the groups it leads. */
     @Wire(230)

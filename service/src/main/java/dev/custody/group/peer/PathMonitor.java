@@ -11,6 +11,7 @@ import dev.custody.runtime.DeferredTasks;
 import dev.custody.runtime.DeferredTasks.Priority;
 import dev.custody.runtime.EventLoop;
 import dev.custody.transport.Network;
+import dev.custody.witness.WitnessAgent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,7 @@ public final class PathMonitor {
     private final EventLoop loop;
     private final Network regionNetwork;
     private final Network link;
+    private final WitnessAgent witness;
     private final PrimaryTicker ticker;
     private final LinkQueueProbe queueProbe;
     private final Map<String, View> viewsByNode = new HashMap<>();
@@ -73,6 +75,7 @@ public final class PathMonitor {
         this.loop = shard.loop();
         this.regionNetwork = shard.regionNetwork();
         this.link = shard.linkNetwork();
+        this.witness = shard.witness();
         this.ticker = ticker;
         this.queueProbe = new LinkQueueProbe(loop, link, transfers);
         this.deferredTasks = deferredTasks;
@@ -132,7 +135,11 @@ public final class PathMonitor {
                 .filter(peerNode -> !link.isBulkPathStalled(peerNode))
                 .toList();
         regionNetwork.send(
-                senderNode, new LinkAnswer(link.listNodes().stream().anyMatch(link::isReachable), stableNodes));
+                senderNode,
+                new LinkAnswer(
+                        link.listNodes().stream().anyMatch(link::isReachable),
+                        stableNodes,
+                        witness.hasStableLease(nowMillis)));
     }
 
     private void handleAnswer(String senderNode, LinkAnswer answer) {
@@ -157,6 +164,12 @@ public final class PathMonitor {
     boolean reachesPeerNode(String nodeName, Predicate<String> isNeeded) {
         LinkAnswer answer = pollView(nodeName).answer;
         return answer != null && answer.stablePeerNodes().stream().anyMatch(isNeeded);
+    }
+
+    /** Returns whether {@code nodeName} has a stable lease at the witness. */
+    boolean reachesWitness(String nodeName) {
+        LinkAnswer answer = pollView(nodeName).answer;
+        return answer != null && answer.reachesWitness();
     }
 
     /** Like {@link #reachesPeerNode}, for the peer nodes that this node had lost well before that answer. */
