@@ -21,6 +21,7 @@ import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.ServerSpec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -123,6 +124,32 @@ final class RestoreTest {
         new ModelDisk(north, GROUP_NAME, result.backupId(), replaced.copyContent()).checkAll();
         pair.awaitMirrored(north, GROUP_NAME);
         checkStandby(south, GROUP_NAME, restored.copyContent());
+    }
+
+    @Test
+    void mirrorsTheWritesAfterAnUndoneRestoreThatTheStandbyHasAdopted() {
+        pair = new PairFixture(1, DISK_BYTES);
+        var disk = new ModelDisk(pair.north, GROUP_NAME, null, new byte[DISK_BYTES]);
+        List<String> pointIds = new ArrayList<>();
+        for (int index = 0; index < 2; index++) {
+            disk.writeRandomRanges(10);
+            pointIds.add(BackupFixture.completeJob(pair.north, JobAction.CREATE_BACKUP, JobTarget.NONE)
+                    .backupId());
+            pair.scheduler.runFor(Duration.ofSeconds(10));
+        }
+        byte[] pointContent = disk.copyContent();
+        disk.close();
+        String replacedId = BackupFixture.completeJob(
+                        pair.north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(pointIds.getFirst()))
+                .backupId();
+        pair.awaitMirrored();
+        BackupFixture.completeJob(pair.north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(replacedId));
+        pair.awaitMirrored();
+
+        new ModelDisk(pair.north, GROUP_NAME, null, pointContent).writeRandomRanges(10);
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+
+        assertThat(pair.north.awaitStatus(GROUP_NAME).ageSeconds()).isZero();
     }
 
     @ParameterizedTest

@@ -359,7 +359,8 @@ public final class DeltaSender {
         }
         // The head may have zeroed the data of an earlier snapshot, which then gives way to a new one.
         boolean hasRoomForNewest = rules.hasRoomFor(report, chain.getNewest().layerId());
-        if (!hasRoomForNewest) {
+        // A snapshot that the standby has adopted from a point has had no transfer.
+        if (!hasRoomForNewest || chain.getNewest().layerId() == base.layerId()) {
             preparedSnapshotId = null;
         }
         Retained point = findNextPoint(report, base);
