@@ -64,7 +64,7 @@ public final class Witness {
     public WitnessReply handleRequest(WitnessRequest request, long nowMillis) {
         String refusal = findRefusal(request);
         if (refusal != null) {
-            return new WitnessReply(bootId, record, false, false, refusal, null);
+            return new WitnessReply(bootId, record, false, false, refusal, null, null);
         }
         RegionWitness stored = request.stored();
         if (stored.getSettingsVersion() > record.settingsVersion()) {
@@ -76,7 +76,7 @@ public final class Witness {
         sender.recordRequest(nowMillis);
         sender.hasSentCopy |= stored.bootId() == bootId;
         if (!sender.hasSentCopy || !(peer.hasSentCopy || stored.resetBootId() == bootId)) {
-            return new WitnessReply(bootId, record, false, false, null, null);
+            return new WitnessReply(bootId, record, false, false, null, null, null);
         }
         sender.isRevoked = false;
         if (showsLinkHasReturned(request)) {
@@ -90,9 +90,15 @@ public final class Witness {
         }
         boolean isRevocationStored =
                 stored.record().getRevocation(request.peerRegion()) == record.getRevocation(request.peerRegion());
-        Long peerSilenceMillis =
-                request.asksPeerSilence() == null ? null : nowMillis - peer.getLatestPossibleRequestMillis();
-        return new WitnessReply(bootId, record, true, peer.isRevoked && isRevocationStored, null, peerSilenceMillis);
+        boolean asksSilence = request.asksPeerSilence() != null;
+        return new WitnessReply(
+                bootId,
+                record,
+                true,
+                peer.isRevoked && isRevocationStored,
+                null,
+                asksSilence ? nowMillis - peer.getLatestPossibleRequestMillis() : null,
+                asksSilence ? measureSilenceMillis(peer, sender, nowMillis) : null);
     }
 
     private @Nullable String findRefusal(WitnessRequest request) {

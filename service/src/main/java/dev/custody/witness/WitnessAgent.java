@@ -32,13 +32,15 @@ public final class WitnessAgent {
      *
      * @param peerRevocation 0 unless the reply allows a takeover
      * @param peerContactMillis the witness has not heard the peer after this time; null if it did not say
+     * @param observationStartMillis since this time, it has heard this region without a gap, and not the peer
      */
     private record Lease(
             long settingsVersion,
             long revocation,
             long peerRevocation,
             long endMillis,
-            @Nullable Long peerContactMillis) {}
+            @Nullable Long peerContactMillis,
+            @Nullable Long observationStartMillis) {}
 
     private final EventLoop loop;
     private final WitnessStore store;
@@ -115,11 +117,18 @@ public final class WitnessAgent {
         return false;
     }
 
-    /** Returns the monotonic time after which the witness has not heard the peer, or null. The next renewals ask for it. */
-    public @Nullable Long findPeerContactMillis(long nowMillis) {
+    /**
+     * Returns the monotonic time after which the witness has not heard the peer, or null. The next renewals ask for it.
+     *
+     * @param needsObservation excludes any time in which the witness has not heard this region either
+     */
+    public @Nullable Long findPeerContactMillis(long nowMillis, boolean needsObservation) {
         silenceQueryEndMillis = nowMillis + Leases.HOLDER_MILLIS;
         Lease current = lease;
-        return current != null && nowMillis < current.endMillis() ? current.peerContactMillis() : null;
+        if (current == null || nowMillis >= current.endMillis()) {
+            return null;
+        }
+        return needsObservation ? current.observationStartMillis() : current.peerContactMillis();
     }
 
     public WitnessStatus getStatus() {
@@ -184,13 +193,13 @@ public final class WitnessAgent {
             if (!isRenewedRecently(requestMillis)) {
                 seriesStartMillis = requestMillis;
             }
-            Long silenceMillis = reply.peerSilenceMillis();
             lease = new Lease(
                     record.settingsVersion(),
                     record.getRevocation(request.region()),
                     reply.isPeerRevoked() ? record.getRevocation(request.peerRegion()) : 0,
                     requestMillis + Leases.HOLDER_MILLIS,
-                    silenceMillis == null ? null : loop.getMonotonicMillis() - silenceMillis);
+                    toStartMillis(reply.peerSilenceMillis()),
+                    toStartMillis(reply.observedSilenceMillis()));
         }
         RegionWitness merged = entry.mergeReply(reply);
         status = describeContact(merged, reply.grantsLease() ? State.LEASED : State.AWAITING_PEER, null);
@@ -206,6 +215,10 @@ public final class WitnessAgent {
                 scheduleRenewal();
             }
         });
+    }
+
+    private @Nullable Long toStartMillis(@Nullable Long durationMillis) {
+        return durationMillis == null ? null : loop.getMonotonicMillis() - durationMillis;
     }
 
     private void scheduleRenewal() {

@@ -11,6 +11,7 @@ import dev.custody.model.WriteRestriction;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The witness is unreachable during a split, or after its resync. */
@@ -53,6 +54,25 @@ final class WitnessOutageTest {
 
         assertThat(sites.northWriter.measureLongestGapMillis(takeoverMillis)).isGreaterThanOrEqualTo(30_000);
         assertThat(sites.pair.north.awaitStatus(GROUP_NAME).writeRestriction()).isEqualTo(WriteRestriction.ISOLATED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CONTINUE, 120, STANDBY", "CONTINUE, 20, ACTIVE", "HOLD, 120, ACTIVE"})
+    void takesOverAfterOutageOfWitnessAndLinkOnlyWithinTheLimit(
+            OnIsolation onIsolation, int outageSeconds, CustodyState expectedState) {
+        var sites = new WitnessFixture(1, Duration.ofSeconds(30), onIsolation);
+        sites.isolateNorth();
+        sites.witness.cutPath("south");
+        sites.runFor(outageSeconds);
+
+        sites.witness.healPath("south");
+        sites.runFor(40);
+
+        assertThat(sites.getSouthState()).isEqualTo(expectedState);
+        if (expectedState == CustodyState.STANDBY) {
+            assertThat(sites.pair.south.awaitStatus(GROUP_NAME).peer().takeoverLossSeconds())
+                    .isGreaterThanOrEqualTo(outageSeconds);
+        }
     }
 
     @Test
