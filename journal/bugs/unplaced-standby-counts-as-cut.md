@@ -6,4 +6,4 @@
 - **Fix.** A node with a ZooKeeper quorum also answers for a group without a placement that the peer has announced in the last 30 s. A standby's announcement does not count, so no takeover waits for this.
 - **Test.** `RpoSuspensionTest.holdsWritesOfAGroupThatItsStandbyCannotPlaceUnlessThatHasNoQuorum`.
 - **Cost.** Such a group's writes are held at the RPO, until the standby has three storage nodes or an operator runs `mirror pause`. The status names the held group, and only the standby's log names the cause.
-- **Not covered.** A group that was created during a real cut keeps that suspension until it is placed.
+- **After a real cut**, the suspension [ends too](unplaced-standby-keeps-suspension.md).

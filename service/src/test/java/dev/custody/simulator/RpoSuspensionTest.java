@@ -71,6 +71,21 @@ final class RpoSuspensionTest {
     }
 
     @Test
+    void holdsWritesOnceAStandbyThatIsFullMostOfTheTimeBlocksTheCatchUp() {
+        startCatchUp(SuspensionReason.CUT);
+        List<SimulatedNode> nodes = pair.south.region().listNodes();
+
+        for (int round = 0; round < 6; round++) {
+            nodes.forEach(node -> node.getVolume().setMaxFreeBytes(StorageOptions.SMALL.reservedBytes()));
+            pair.scheduler.runFor(Duration.ofSeconds(5));
+            nodes.forEach(node -> node.getVolume().setMaxFreeBytes(1L << 30));
+            pair.scheduler.runFor(Duration.ofSeconds(2));
+        }
+
+        assertHoldsWritesUntilAPause();
+    }
+
+    @Test
     void holdsWritesOnceLostLargePacketsBlockTheCatchUp() {
         startCatchUp(SuspensionReason.CUT);
 
@@ -248,6 +263,28 @@ final class RpoSuspensionTest {
         Status status = pair.north.awaitStatus(newSpec.name());
         assertThat(status.rpoSuspension()).isEqualTo(hasQuorum ? null : SuspensionReason.CUT);
         assertThat(status.writeRestriction()).isEqualTo(hasQuorum ? WriteRestriction.HELD : WriteRestriction.NONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endsTheSuspensionOfACutOnlyIfTheStandbyCannotPlaceTheGroup(boolean placesGroup) {
+        if (!placesGroup) {
+            pair.south.region().getCatalog().setPlacementRequestHandler(_ -> {});
+        }
+        pair.cutLink();
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        var newSpec = new GroupSpec("new", 5, 60_000, RpoPolicy.ENFORCE, spec.labels(), spec.servers(), null, true);
+        pair.north.region().placeGroup(newSpec.name());
+        pair.north.awaitReply(newSpec.name(), new GroupRequest.ApplySpec(newSpec, false));
+        new ModelDisk(pair.north, newSpec.name(), null, new byte[1 << 20]).writeDenseRange(0, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(70));
+
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(45));
+
+        Status status = pair.north.awaitStatus(newSpec.name());
+        assertThat(status.rpoSuspension()).isEqualTo(placesGroup ? SuspensionReason.CUT : null);
+        assertThat(status.writeRestriction() == WriteRestriction.HELD).isNotEqualTo(placesGroup);
     }
 
     @Test

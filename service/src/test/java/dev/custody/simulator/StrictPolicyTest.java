@@ -16,6 +16,7 @@ import dev.custody.model.Names;
 import dev.custody.model.Protection;
 import dev.custody.model.WriteRestriction;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,28 @@ final class StrictPolicyTest {
 
         pair.runJob(pair.north, JobAction.PAUSE_MIRROR);
         pair.awaitWrite(write);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fullStandbyWhosePrimaryFailsOrLosesTheLinkIsNoCut(boolean crashes) {
+        applyPolicy(RpoPolicy.ENFORCE);
+        startOutage(Outage.STANDBY_FULL);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        SimulatedNode primary = pair.findPrimary(pair.south);
+        if (crashes) {
+            primary.crash();
+        } else {
+            pair.link.partitionNodes(
+                    List.of(primary.getName()), pair.north.region().listNodeNames());
+        }
+
+        for (int second = 0; second < 90; second++) {
+            pair.scheduler.runFor(Duration.ofSeconds(1));
+            assertThat(pair.north.awaitStatus(PairFixture.GROUP_NAME).rpoSuspension())
+                    .isNull();
+        }
     }
 
     @ParameterizedTest

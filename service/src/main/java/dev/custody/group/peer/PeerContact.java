@@ -110,6 +110,15 @@ public final class PeerContact {
         return current != null && current.isUnanimous(observation -> observation.silentMillis() >= durationMillis);
     }
 
+    /** Returns whether this primary has no contact, although the peer has answered a replica's probes for {@code durationMillis}. */
+    boolean hasProbeRepliesFor(long durationMillis) {
+        OutagePoll current = findPoll();
+        return current != null
+                && current.listReplicaNodes().stream()
+                        .anyMatch(name -> current.isObservedBy(
+                                name, observation -> observation.reachableMillis() >= durationMillis));
+    }
+
     /** Returns null while the peer answers. */
     @Nullable
     OutagePoll findPoll() {

@@ -21,6 +21,12 @@ final class SuspensionControl {
     /** Outlasts a checkpoint's shortage of space, a block's repair and a handover, none of which may hold a whole catch-up's writes. */
     private static final long MIN_BLOCKED_MILLIS = 10_000;
 
+    /** A catch-up that is blocked for more than one part in five of the time reaches {@link #MIN_BLOCKED_MILLIS} too. */
+    private static final int UNBLOCKED_MILLIS_PER_BLOCKED = 4;
+
+    /** Outlasts the placement of thousands of groups that were created during a cut. */
+    private static final long MIN_UNPLACED_MILLIS = 30_000;
+
     /** 0.5 Mb/s. */
     private static final long MIN_LINK_BYTES_PER_MILLISECOND = 64;
 
@@ -29,8 +35,12 @@ final class SuspensionControl {
     private final PrimaryContext context;
     private final GroupMirror mirror;
     private final TransferScheduler transfers;
-    /** Null unless the catch-up is blocked. */
-    private @Nullable Long blockStartMillis;
+
+    /** The time for which the present catch-up has been blocked, less a part of the time for which it has not. */
+    private double blockedMillis;
+
+    private long sampleMillis;
+    private boolean wasBlocked;
 
     SuspensionControl(PrimaryContext context, GroupMirror mirror, TransferScheduler transfers) {
         this.context = context;
@@ -52,6 +62,8 @@ final class SuspensionControl {
         }
         if (confirmBlockedCatchUp(state)) {
             endBlockedSuspension(state);
+        } else if (isStandbyUnplaced(state)) {
+            context.propose(new GroupCommand.SetSuspension(null));
         }
         SuspensionReason reason = decideReason(state, backlogMillis);
         if (reason != state.getSuspension().findReason()
@@ -87,18 +99,24 @@ final class SuspensionControl {
                 && !state.isMirrorSuspended()
                 && state.findDeltaBase() != null;
         boolean losesLargePackets = isCatchingUp && isBulkPathStalled();
-        if (!isCatchingUp || !(losesLargePackets || isBlockedByStorage())) {
-            blockStartMillis = null;
-            return false;
-        }
         long nowMillis = context.getLoop().getMonotonicMillis();
-        if (blockStartMillis == null) {
-            blockStartMillis = nowMillis;
-        }
+        double elapsedMillis = nowMillis - sampleMillis;
+        blockedMillis += wasBlocked ? elapsedMillis : -elapsedMillis / UNBLOCKED_MILLIS_PER_BLOCKED;
+        blockedMillis = isCatchingUp ? Math.max(0, blockedMillis) : 0;
+        sampleMillis = nowMillis;
+        wasBlocked = isCatchingUp && (losesLargePackets || isBlockedByStorage());
         // After a second stalled receiver this primary hands over, and its successor would start to measure again.
-        return nowMillis - blockStartMillis >= MIN_BLOCKED_MILLIS
+        return (wasBlocked && blockedMillis >= MIN_BLOCKED_MILLIS)
                 || (losesLargePackets
                         && mirror.getChannel().listStalledReplicas().size() > 1);
+    }
+
+    /** Such a standby answers probes, and has no primary that could report. */
+    private boolean isStandbyUnplaced(GroupState state) {
+        return state.getSuspension().findReason() != null
+                && state.getCustody().peer() == null
+                && RpoSuspension.findCause(state) == null
+                && mirror.getContact().hasProbeRepliesFor(MIN_UNPLACED_MILLIS);
     }
 
     private boolean isBlockedByStorage() {
