@@ -48,3 +48,4 @@
 | An exported `TMOUT` ends a hook | Fixed: [exported-tmout-kills-hook](../bugs/exported-tmout-kills-hook.md) |
 | After a second wipe, a process record holds only the first CA | Refuted by reading, for a server that reads its credentials at its start or at each connection: both are trusted. One that reads them once between the wipes is refused until it reads them again |
 | A restore's result does not name the hosts that it fences | Fixed: [restore-omits-fenced-hosts](../bugs/restore-omits-fenced-hosts.md) |
+| The reuse of a deleted name does not name the hosts that it fences | Not examined |

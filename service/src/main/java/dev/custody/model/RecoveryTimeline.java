@@ -2,6 +2,7 @@ package dev.custody.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -49,7 +50,14 @@ public record RecoveryTimeline(
         public static final String FORCE_NOTE_PREFIX = "started without waiting for ";
 
         public boolean wasForced() {
-            return notes.stream().anyMatch(note -> note.startsWith(FORCE_NOTE_PREFIX));
+            return findForceNote() != null;
+        }
+
+        public @Nullable String findForceNote() {
+            return notes.stream()
+                    .filter(note -> note.startsWith(FORCE_NOTE_PREFIX))
+                    .findFirst()
+                    .orElse(null);
         }
 
         public Startup withStart(long timeMillis) {
@@ -71,17 +79,15 @@ public record RecoveryTimeline(
                     hostsDigest);
         }
 
-        /** Keeps the newest notes. */
+        /** Keeps the newest notes, and the first of a start by force. */
         public Startup withNote(String note) {
             String text = note.length() <= MAX_NOTE_LENGTH ? note : note.substring(0, MAX_NOTE_LENGTH) + "...";
-            List<String> newNotes =
-                    Stream.concat(notes.stream(), Stream.of(text)).distinct().toList();
-            return new Startup(
-                    startMillis,
-                    readyMillis,
-                    pendingHooks,
-                    List.copyOf(newNotes.subList(Math.max(0, newNotes.size() - MAX_NOTE_COUNT), newNotes.size())),
-                    hostsDigest);
+            List<String> newNotes = new ArrayList<>(
+                    Stream.concat(notes.stream(), Stream.of(text)).distinct().toList());
+            if (newNotes.size() > MAX_NOTE_COUNT) {
+                newNotes.remove(newNotes.getFirst().startsWith(FORCE_NOTE_PREFIX) ? 1 : 0);
+            }
+            return new Startup(startMillis, readyMillis, pendingHooks, List.copyOf(newNotes), hostsDigest);
         }
     }
 

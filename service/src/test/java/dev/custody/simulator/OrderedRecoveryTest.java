@@ -232,6 +232,28 @@ class OrderedRecoveryTest {
         assertThat(listStarts(DATABASE)).hasSize(2);
     }
 
+    /** Each failed hook adds a note to the activation. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void overrideOutlastsATakeoverByTheActiveRegion(int failingHookCount) {
+        createTiers(1);
+        hostsByRegion.get("south").values().forEach(host -> {
+            host.commands.hookNames = IntStream.range(0, failingHookCount)
+                    .mapToObj(index -> "hook-" + index)
+                    .toList();
+            host.commands.hookResult = () -> CompletableFuture.completedFuture(Optional.of("exit code 7"));
+        });
+        brokenGroups.add(DIRECTORY);
+        runJob(pair.north, JobAction.FAILOVER, false, ALL_GROUPS);
+        runJob(pair.south, JobAction.START_SERVERS, true, List.of(DATABASE));
+        runJob(pair.south, JobAction.TAKEOVER, false, List.of(DATABASE));
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+
+        cutPower();
+
+        awaitReadiness(DATABASE);
+    }
+
     @Test
     void startsAtOnceIfTheDependencyStaysInThePeerOrIsDeleted() {
         createTiers(1);

@@ -128,7 +128,13 @@ record TakeoverAction(
                     run.attempt().jobDependencies(),
                     snapshotAgeMillis,
                     timeMillis);
-            return hasStartedServers() ? timeline.withStartup(timeline.startup().withStart(timeMillis)) : timeline;
+            RecoveryTimeline previous = context.getProposed().findActiveTimeline();
+            if (previous == null || previous.startup().startMillis() == null) {
+                return timeline;
+            }
+            RecoveryTimeline.Startup startup = timeline.startup().withStart(timeMillis);
+            String forceNote = previous.startup().findForceNote();
+            return timeline.withStartup(forceNote == null ? startup : startup.withNote(forceNote));
         }
         return RecoveryTimeline.createForActivation(
                 run.attempt().requestId(),
@@ -136,11 +142,6 @@ record TakeoverAction(
                 run.attempt().jobDependencies(),
                 snapshotAgeMillis,
                 context.getLoop().getWallClockMillis());
-    }
-
-    private boolean hasStartedServers() {
-        RecoveryTimeline timeline = context.getProposed().findActiveTimeline();
-        return timeline != null && timeline.startup().startMillis() != null;
     }
 
     private RecoverySource getSource() {
