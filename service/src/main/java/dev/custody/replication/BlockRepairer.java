@@ -57,8 +57,8 @@ final class BlockRepairer {
         int attemptCount;
         boolean needsRangeCopy;
 
-        /** Whether a refusing peer could not read its copy of that block. */
-        boolean isUnreadOnPeer;
+        /** The refusing peers that could not read their copy of that block. */
+        final Set<String> unreadPeerNames = new HashSet<>();
 
         Repair(CorruptDataException cause, BlockRepair blocks) {
             this.cause = cause;
@@ -159,7 +159,9 @@ final class BlockRepairer {
 
     void receiveRefusal(NodeId sender, RepairRefusal refusal) {
         for (Repair repair : listRepairs(refusal.range())) {
-            repair.isUnreadOnPeer |= refusal.isUnread();
+            if (refusal.isUnread()) {
+                repair.unreadPeerNames.add(sender.name());
+            }
             recordRefusal(repair, sender, refusal.range());
         }
         reconcileState();
@@ -180,7 +182,11 @@ final class BlockRepairer {
             // No replica has a block that matches the local checksum.
             repair.needsRangeCopy = true;
         } else if (repair.refusingPeers.containsAll(listCurrentPeers())
-                && lostBlocks.addFirstBlock(range, repair.refusingPeers, repair.isUnreadOnPeer)) {
+                && lostBlocks.addFirstBlock(
+                        range,
+                        repair.refusingPeers,
+                        repair.unreadPeerNames,
+                        repair.cause.isUnread(range.startAddress()))) {
             repair.blocks.skipBlock(range.startAddress());
             repair.request = null;
         }
@@ -285,7 +291,7 @@ final class BlockRepairer {
         repair.refusingPeers.clear();
         repair.mismatchingPeers.clear();
         repair.needsRangeCopy = false;
-        repair.isUnreadOnPeer = false;
+        repair.unreadPeerNames.clear();
         repair.replies.clear();
     }
 

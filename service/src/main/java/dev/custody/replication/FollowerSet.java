@@ -88,13 +88,25 @@ final class FollowerSet {
         return pendingRebuildNames.contains(nodeName);
     }
 
-    /** Lists the running replicas that are marked as damaged, this one included. */
+    /** Lists the running replicas that are marked as damaged or kept for an unread block, this one included. */
     List<String> listDamagedNodes() {
         List<String> nodeNames = new ArrayList<>(Placements.listNames(listFollowers(FollowerProgress::isDamaged)));
         if (primary.getCopy().isDamaged()) {
             nodeNames.add(context.localNode().name());
         }
-        return nodeNames.stream().sorted().toList();
+        nodeNames.addAll(listKeptMemberNames());
+        return nodeNames.stream().distinct().sorted().toList();
+    }
+
+    /** Lists the members that a move would remove, although they may have the only intact copy of a lost block. */
+    private List<String> listKeptMemberNames() {
+        Placement placement = replica.getPlacement();
+        return placement.inSync().stream()
+                .filter(member -> !placement.replicas().contains(member.name()))
+                .filter(member ->
+                        primary.getLostBlocks().hasUnreadBlock(member.name(), member.equals(context.localNode())))
+                .map(NodeId::name)
+                .toList();
     }
 
     /** Returns whether every in-sync member, this one included, is known to have a damaged or an empty copy. */
@@ -460,8 +472,10 @@ final class FollowerSet {
         removeIfEnoughRemain(members, member -> !member.equals(context.localNode()) && isExcluded(member));
         // A member that leaves deletes its copy, which may hold what the image of a damaged primary lacks.
         if (Placements.coversReplicas(placement, members) && !primary.getCopy().isDamaged()) {
-            members.removeIf(member ->
-                    !member.equals(context.localNode()) && !placement.replicas().contains(member.name()));
+            List<String> keptNames = listKeptMemberNames();
+            members.removeIf(member -> !member.equals(context.localNode())
+                    && !placement.replicas().contains(member.name())
+                    && !keptNames.contains(member.name()));
         }
         return members;
     }
@@ -535,8 +549,9 @@ final class FollowerSet {
                     .findFirst()
                     .orElse(null);
         }
-        // A new term would abort the copies in progress.
+        // A new term would abort the copies in progress, and its primary may not know of the unread blocks.
         if (!Placements.coversReplicas(placement, placement.inSync())
+                || !listKeptMemberNames().isEmpty()
                 || !successor.name().equals(placement.replicas().getFirst())) {
             return null;
         }

@@ -107,7 +107,17 @@ public final class GroupRecovery {
         }
         List<String> emptiedNames = listNames(copies, copy -> !Placements.isInSyncCopy(placement, copy.log()));
         boolean isStalled = !hasRunningMember && reports.size() - emptiedNames.size() < Placements.MIN_COPY_COUNT;
-        return isStalled ? omitNewestCopy(copies, emptiedNames) : List.of();
+        if (isStalled) {
+            return omitNewestCopy(copies, emptiedNames);
+        }
+        // A damaged copy wins against two rolled-back ones, and may be unable to read what they lack.
+        long intactCount = copies.stream()
+                .filter(copy -> !copy.log().damaged() && Placements.isInSyncCopy(placement, copy.log()))
+                .count();
+        return listNames(
+                copies,
+                copy -> intactCount >= Placements.MIN_COPY_COUNT
+                        && Placements.isOnlyHolderOfAppliedEntry(copy.log(), copies));
     }
 
     /** A copy whose log ends at an unreadable sector is incomplete, and may still be the one from which to continue. */

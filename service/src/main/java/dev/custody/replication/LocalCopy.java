@@ -31,7 +31,7 @@ final class LocalCopy {
     /**
      * Part of the on-disk format.
      *
-     * @param complete false from a wipe or the installation of a full copy until the replica has caught up
+     * @param complete false from a wipe or the installation of a full or shorter copy until the replica has caught up
      * @param kept a placement has named this copy as kept, which a region recovery could forget
      * @param damagedRanges all the known damage; null if there is none or it needs a full copy; empty if it needs a full copy
      *     unless reading the whole copy shows less
@@ -281,9 +281,11 @@ final class LocalCopy {
                 ? null
                 : AddressRange.subtractRanges(knownRanges, replicaImport.listReplacedRanges());
         boolean isDamaged = ranges == null || !ranges.isEmpty();
+        // The image discards the log, whose later entries an earlier primary may have acknowledged.
+        boolean losesEntries = getLastPosition().isAfter(replicaImport.getPosition());
         GroupStore installed = replicaImport.install(CODEC.encode(new DurableState(
                 state.term(),
-                isExtended && isComplete(),
+                isExtended && isComplete() && !losesEntries,
                 isDamaged,
                 false,
                 isDamaged ? ranges : null,

@@ -185,13 +185,18 @@ final class LogComparison {
         return enough;
     }
 
-    /** Damaged copies are passed over like wiped ones, if enough others remain. After a region recovery, those may be outdated. */
+    /**
+     * Damaged copies are passed over like wiped ones, if enough others remain. After a region recovery, those may be outdated. They
+     * are if they lack an applied entry.
+     */
     private NodeId findWinner() {
         List<CopyReport> undamaged = candidates.values().stream()
                 .filter(candidate -> !candidate.log().damaged())
                 .toList();
-        boolean ignoresDamaged =
-                !placement.recovery().awaitsAllNodes() && countInSyncCopies(undamaged) >= Placements.MIN_COPY_COUNT;
+        boolean ignoresDamaged = !placement.recovery().awaitsAllNodes()
+                && countInSyncCopies(undamaged) >= Placements.MIN_COPY_COUNT
+                && candidates.values().stream()
+                        .noneMatch(candidate -> Placements.isOnlyHolderOfAppliedEntry(candidate.log(), undamaged));
         Collection<CopyReport> eligible = ignoresDamaged ? undamaged : candidates.values();
         Comparator<LogReport> byLog =
                 Comparator.comparing(LogReport::getLastPosition).thenComparing(report -> !report.damaged());

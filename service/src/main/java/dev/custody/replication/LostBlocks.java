@@ -22,23 +22,31 @@ final class LostBlocks {
     /** A comparison, a copy, a delta and the scrub may each read one block through another layer. */
     private static final int MAX_LAYER_COUNT = 8;
 
-    private record Loss(long layerId, Set<NodeId> refusingPeers, boolean isUnreadOnPeer) {}
+    /** {@code unreadPeerNames} are the refusing peers whose read had failed. */
+    private record Loss(long layerId, Set<NodeId> refusingPeers, Set<String> unreadPeerNames, boolean isUnreadLocally) {
+        boolean isUnreadOnPeer() {
+            return !unreadPeerNames.isEmpty();
+        }
+    }
 
     /** No list is empty. */
     private final NavigableMap<Long, List<Loss>> lossesByAddress = new TreeMap<>();
 
     /** Returns false if there is no room for the block. */
-    boolean addFirstBlock(DamagedBlocks range, Set<NodeId> refusingPeers, boolean isUnreadOnPeer) {
+    boolean addFirstBlock(
+            DamagedBlocks range, Set<NodeId> refusingPeers, Set<String> unreadPeerNames, boolean isUnreadLocally) {
         if (lossesByAddress.size() == MAX_BLOCK_COUNT && !containsAddress(range.startAddress())) {
             return false;
         }
         List<Loss> losses = lossesByAddress.computeIfAbsent(range.startAddress(), _ -> new ArrayList<>());
         // An outdated answer for another layer must not keep the block from counting as lost.
-        losses.removeIf(loss -> loss.layerId() == range.layerId() || (loss.isUnreadOnPeer() && !isUnreadOnPeer));
+        losses.removeIf(
+                loss -> loss.layerId() == range.layerId() || (loss.isUnreadOnPeer() && unreadPeerNames.isEmpty()));
         if (losses.size() == MAX_LAYER_COUNT) {
             losses.removeFirst();
         }
-        losses.add(new Loss(range.layerId(), new HashSet<>(refusingPeers), isUnreadOnPeer));
+        losses.add(
+                new Loss(range.layerId(), new HashSet<>(refusingPeers), Set.copyOf(unreadPeerNames), isUnreadLocally));
         return true;
     }
 
@@ -55,6 +63,15 @@ final class LostBlocks {
     /** Returns whether a peer refused the block only because its read failed. It ignores the layer. */
     boolean isUnreadOnPeer(long address) {
         return lossesByAddress.getOrDefault(address, List.of()).stream().anyMatch(Loss::isUnreadOnPeer);
+    }
+
+    /** Returns whether the last read of a lost block failed on that node, which may therefore have the only intact copy. */
+    boolean hasUnreadBlock(String nodeName, boolean isLocalNode) {
+        return lossesByAddress.values().stream()
+                .map(List::getLast)
+                .anyMatch(loss -> isLocalNode
+                        ? loss.isUnreadLocally()
+                        : loss.unreadPeerNames().contains(nodeName));
     }
 
     /** Ignores the layer, which may have been merged into another since. */

@@ -60,7 +60,9 @@ final class PayloadServer {
         return payload.blocks();
     }
 
+    /** A primary may have cached the same blocks as an entry node, and releases them once their entry is applied. */
     void pinPayload(UUID payloadId, BlockBatch blocks) {
+        claimPayload(payloadId);
         pinnedPayloads.put(payloadId, blocks);
     }
 

@@ -66,6 +66,14 @@ final class Placements {
                 && hasAcceptedPosition(placement, report);
     }
 
+    /** Returns whether {@code report} has applied an entry that no undamaged one of {@code copies} has logged. */
+    static boolean isOnlyHolderOfAppliedEntry(LogReport report, Collection<CopyReport> copies) {
+        return copies.stream()
+                .map(CopyReport::log)
+                .filter(log -> !log.damaged())
+                .allMatch(log -> log.lastIndex() < report.appliedIndex());
+    }
+
     /** Returns whether the copy reaches the end of the log from which a recovery continues. It is true without such a log. */
     static boolean hasAcceptedPosition(Placement placement, LogReport report) {
         LogPosition acceptedPosition = placement.recovery().acceptedPosition();

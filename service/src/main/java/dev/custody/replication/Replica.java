@@ -109,7 +109,8 @@ final class Replica {
                 lastPosition.index(),
                 copy.isComplete(),
                 copy.isDamaged(),
-                role instanceof Primary primary && primary.isWritable());
+                role instanceof Primary primary && primary.isWritable(),
+                copy.getAppliedIndex());
     }
 
     /**

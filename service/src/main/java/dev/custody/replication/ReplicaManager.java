@@ -245,7 +245,7 @@ public final class ReplicaManager {
             return replica.createReport();
         }
         Placement placement = context.catalog().findPlacement(groupId);
-        return placement == null ? null : new LogReport(groupId, placement.version(), 0, 0, 0, false, false, false);
+        return placement == null ? null : new LogReport(groupId, placement.version(), 0, 0, 0, false, false, false, 0);
     }
 
     private void handleTick() {

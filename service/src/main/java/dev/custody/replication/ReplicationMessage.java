@@ -224,7 +224,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(5) long lastIndex,
             @Wire(6) boolean complete,
             @Wire(7) boolean damaged,
-            @Wire(8) boolean acceptsWrites)
+            @Wire(8) boolean acceptsWrites,
+            @Wire(9) long appliedIndex)
             implements ReplicaMessage {
         LogPosition getLastPosition() {
             return new LogPosition(lastTerm, lastIndex);

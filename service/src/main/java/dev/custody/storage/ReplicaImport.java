@@ -1,5 +1,6 @@
 package dev.custody.storage;
 
+import dev.custody.model.LogPosition;
 import java.util.List;
 
 /** A copy being received. A crash before {@link #install} is durable leaves the previous replica as it was. */
@@ -17,6 +18,9 @@ public interface ReplicaImport {
      * durable together, through {@link ShardStore#sync}.
      */
     GroupStore install(byte[] replicaState);
+
+    /** Returns the last entry that the copy contains. */
+    LogPosition getPosition();
 
     /** Returns whether the copy has only changes. The replica must then apply no entry until the import ends. */
     boolean extendsReplica();

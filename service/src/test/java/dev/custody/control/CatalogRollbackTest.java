@@ -208,7 +208,7 @@ class CatalogRollbackTest {
     /** Every node answers as a primary that accepts writes. */
     private Maintenance createMaintenance(ZooKeeperRegion node) {
         return region.createMaintenance(node, (placement, _) -> {
-            var log = new LogReport(placement.groupId(), placement.version(), 1, 1, 5, true, false, true);
+            var log = new LogReport(placement.groupId(), placement.version(), 1, 1, 5, true, false, true, 0);
             return CompletableFuture.completedFuture(Map.of("n1", new CopyReport(new NodeId("n1", 1), log)));
         });
     }

@@ -439,7 +439,7 @@ class MaintenanceTest {
     void reportsRecoveryAsRunningWhileGroupAcceptsNoWrites() throws InterruptedException {
         ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
         Placement led = createLedGroup(node);
-        var log = new LogReport(led.groupId(), led.version(), 1, 1, 5, true, false, false);
+        var log = new LogReport(led.groupId(), led.version(), 1, 1, 5, true, false, false, 0);
         Maintenance maintenance = region.createMaintenance(
                 node,
                 (_, nodeNames) -> CompletableFuture.completedFuture(nodeNames.stream()
@@ -463,7 +463,7 @@ class MaintenanceTest {
         Set<String> lostNodes = Set.of("n2", "n3");
         Maintenance maintenance = region.createMaintenance(node, (placement, nodeNames) -> {
             Map<String, CopyReport> reports = new HashMap<>(createReports(placement, nodeNames));
-            var log = new LogReport(placement.groupId(), placement.version(), 1, 1, 5, true, areDamaged, false);
+            var log = new LogReport(placement.groupId(), placement.version(), 1, 1, 5, true, areDamaged, false, 0);
             lostNodes.forEach(name -> reports.put(name, new CopyReport(new NodeId(name, 2), log)));
             return CompletableFuture.completedFuture(reports);
         });
@@ -562,7 +562,7 @@ class MaintenanceTest {
             throws InterruptedException {
         ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
         Placement led = createLedGroup(node);
-        var log = new LogReport(led.groupId(), led.version(), 1, 1, 5, true, false, false);
+        var log = new LogReport(led.groupId(), led.version(), 1, 1, 5, true, false, false, 0);
         Maintenance maintenance = region.createMaintenance(
                 node,
                 (_, nodeNames) -> nodeNames.stream().anyMatch(silentNames::contains)
@@ -785,7 +785,7 @@ class MaintenanceTest {
     }
 
     private static Map<String, CopyReport> createReports(Placement placement, List<String> nodeNames) {
-        var log = new LogReport(placement.groupId(), placement.version(), 1, 1, 5, true, false, true);
+        var log = new LogReport(placement.groupId(), placement.version(), 1, 1, 5, true, false, true, 0);
         return nodeNames.stream()
                 .collect(Collectors.toMap(Function.identity(), name -> new CopyReport(new NodeId(name, 2), log)));
     }

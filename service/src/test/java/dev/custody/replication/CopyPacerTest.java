@@ -3,6 +3,7 @@ package dev.custody.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer has an unlimited number of entries waiting. A tick lasts 250 ms. */
 class CopyPacerTest {
@@ -33,6 +34,23 @@ class CopyPacerTest {
         pacer.recordProgress(41, 2 << 20, commitIndex);
 
         assertThat(pacer.computeMaxCommitIndex(41)).isEqualTo(commitIndex + MIB_ENTRY_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "every entry waits until the copy has repaid the previous one",
+            withExceptions = AssertionError.class)
+    void commitsEntriesWithoutBlocksWhileALargeWriteIsRepaid() {
+        long[] endOffsets = {0, 32 << 20, (32 << 20) + 100, (32 << 20) + 100 + ENTRY_BYTES};
+        var mixedPacer = new CopyPacer(
+                (previousIndex, endIndex) -> endOffsets[(int) endIndex] - endOffsets[(int) previousIndex],
+                () -> 3,
+                0,
+                0);
+
+        mixedPacer.recordProgress(1, 1 << 20, 0);
+
+        assertThat(mixedPacer.computeMaxCommitIndex(2)).isEqualTo(2);
     }
 
     @Test

@@ -33,6 +33,19 @@ class PayloadServerTest {
         checkOnlyFirstIsEvicted();
     }
 
+    /** An entry node that has become the primary has cached the blocks, which applying their entry then releases. */
+    @Test
+    void dropsACachedPayloadOnceItsReplicaHoldsIt() {
+        var payloadId = new UUID(0, 0);
+        cache.cachePayload(payloadId, blocks);
+
+        cache.pinPayload(payloadId, blocks);
+        cache.unpinPayload(payloadId);
+
+        assertThat(cache.getCachedBytes()).isZero();
+        assertThat(cache.claimPayload(payloadId)).isNull();
+    }
+
     private void checkOnlyFirstIsEvicted() {
         assertThat(cache.claimPayload(new UUID(0, 0))).isNull();
         assertThat(cache.claimPayload(new UUID(0, 1))).isSameAs(blocks);

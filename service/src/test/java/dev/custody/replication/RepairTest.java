@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -153,6 +154,51 @@ class RepairTest extends GroupFixture {
         recoverRegionWithDamagedNewestCopy(5, 30);
 
         assertEquals(region.getNode("n3").getNodeId(), getPlacement().primary());
+    }
+
+    @Test
+    void damagedCopyIsNotPassedOverForTwoRolledBackDisks() {
+        InMemoryVolume firstBackup = region.getNode("n2").getVolume().copy();
+        InMemoryVolume secondBackup = region.getNode("n3").getVolume().copy();
+        region.commitWrites(groupId, 5);
+        runForSeconds(30);
+        cutPower("n1", "n2", "n3");
+        region.getNode("n2").replaceVolume(firstBackup);
+        region.getNode("n3").replaceVolume(secondBackup);
+        startNodes("n1", "n2", "n3");
+        region.getNode("n1").getVolume().setReadErrors(FileKind.BASE_CHECKSUMS::matchesName);
+        runForSeconds(60);
+
+        assertEquals(List.of(), region.listPrimaries(groupId));
+        assertEquals(
+                List.of("n1"),
+                GroupRecovery.listEmptiedMembers(
+                        getPlacement(), region.surveyCopies(getPlacement(), listInSyncNames())));
+
+        region.getNode("n1").getVolume().setReadErrors(_ -> false);
+        assertGroupConvergesWith(8);
+    }
+
+    @Test
+    void laterStartFindsGroupWhoseRecordsWereAllUnreadable() {
+        List<String> nodeNames = List.of("n1", "n2", "n3");
+        runForSeconds(30);
+        UUID newGroupId = region.createGroup(nodeNames);
+        region.commitWrites(newGroupId, 1);
+        long commitIndex = region.getHistory(newGroupId).getCommitIndex();
+        cutPower("n1", "n2", "n3");
+        nodeNames.forEach(name -> region.getNode(name).getVolume().setReadErrors(FileKind.SEGMENT::matchesName));
+        startNodes("n1", "n2", "n3");
+        assertFalse(region.getNode("n1").storesGroup(newGroupId));
+        nodeNames.forEach(name -> region.getNode(name).getVolume().setReadErrors(_ -> false));
+        runForSeconds(30);
+
+        cutPower("n1", "n2", "n3");
+        startNodes("n1", "n2", "n3");
+
+        nodeNames.forEach(name -> assertEquals(
+                commitIndex,
+                region.getNode(name).getStore().openGroup(newGroupId).getLog().getLastIndex()));
     }
 
     /** The log no longer has the entries that the others lack, and the image is unreadable. */
@@ -313,6 +359,12 @@ class RepairTest extends GroupFixture {
 
     @Test
     void sectorThatNoReplicaCanReadStopsNoRebuildOfEmptyReplica() {
+        rebuildEmptyReplicaWithoutReadableSector();
+
+        assertTrue(region.isFullyReplicated(groupId));
+    }
+
+    private void rebuildEmptyReplicaWithoutReadableSector() {
         runForSeconds(30);
         Stream.of("n1", "n2")
                 .map(region::getNode)
@@ -321,8 +373,38 @@ class RepairTest extends GroupFixture {
         region.getNode("n3").replaceVolume(new InMemoryVolume());
         startNodes("n3");
         runForSeconds(30);
+    }
 
-        assertTrue(region.isFullyReplicated(groupId));
+    @ParameterizedTest
+    @ValueSource(strings = {"n3 n4 n5", "n4 n5 n3", "n4 n2 n3", "n1 n4 n5"})
+    void moveKeepsMembersUntilTheyCanReadTheOnlyIntactCopiesOfABlock(String replicaNames) {
+        byte[] block = readBlock("n1", 1);
+        rebuildEmptyReplicaWithoutReadableSector();
+        List<String> replicas = List.of(replicaNames.split(" "));
+
+        region.getCatalog().setReplicas(groupId, replicas);
+        runForSeconds(120);
+
+        assertTrue(listInSyncNames().containsAll(List.of("n1", "n2")));
+        assertEquals(
+                Stream.of("n1", "n2").filter(name -> !replicas.contains(name)).toList(),
+                getPrimaryLog().listDamagedNodes());
+        Stream.of("n1", "n2").forEach(name -> region.getNode(name).getVolume().mendSectors());
+        runForSeconds(180);
+        assertEquals(replicas, listInSyncNames());
+        assertTrue(replicas.stream().anyMatch(name -> holdsBlock(name, 1, block)));
+    }
+
+    @Test
+    void moveEndsOnceTheMembersWithAnUnreadableBlockAreStopped() {
+        rebuildEmptyReplicaWithoutReadableSector();
+        region.getCatalog().setReplicas(groupId, List.of("n3", "n4", "n5"));
+        runForSeconds(60);
+
+        cutPower("n1", "n2");
+        region.commitWrites(groupId, 1);
+
+        assertEquals(List.of("n3", "n4", "n5"), listInSyncNames());
     }
 
     @Test
@@ -560,6 +642,10 @@ class RepairTest extends GroupFixture {
                     }
                 })
                 .toList();
+    }
+
+    private boolean holdsBlock(String nodeName, int address, byte[] block) {
+        return listReadResults(nodeName).get(address).equals(ByteBuffer.wrap(block));
     }
 
     private byte[] readBlock(String nodeName, int address) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block that the standby lacks is damaged in the active region. */
 class DamagedSourceTest {
@@ -74,6 +75,36 @@ class DamagedSourceTest {
         pair.link.healPartitions();
         Status status = pair.awaitStatus(pair.north, current -> current.protection() == Protection.SOURCE_DAMAGED);
         assertThat(status.lagSeconds()).isPositive();
+    }
+
+    @Test
+    void namesDamageOfBlockThatARestoreLeftUnchangedInAReseed() {
+        assertThat(loseBlockAfterRestoreAndReseed(0)).isEqualTo(Protection.SOURCE_DAMAGED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nothing records which blocks were lost at the restore",
+            withExceptions = AssertionError.class)
+    void namesDamageOfBlockThatWasRestoredIntactInAReseed() {
+        assertThat(loseBlockAfterRestoreAndReseed(FILLER_BYTES)).isEqualTo(Protection.SOURCE_DAMAGED);
+    }
+
+    /** The restore undoes a write at {@code overwrittenOffset}. */
+    private Protection loseBlockAfterRestoreAndReseed(int overwrittenOffset) {
+        pair.link.healPartitions();
+        pair.awaitMirrored();
+        String backupId = BackupFixture.completeJob(pair.north, JobAction.CREATE_BACKUP, JobTarget.NONE)
+                .backupId();
+        pair.awaitWrite(pair.startWrite(pair.north, overwrittenOffset, new byte[BLOCK_BYTES]));
+        BackupFixture.completeJob(pair.north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofMinutes(2));
+        StoredBlocks.flipBlockEverywhere(pair.north.region().listNodes(), block);
+
+        pair.south.operator().submitJob(JobAction.RESEED, false, pair.south.awaitStatus(GROUP_NAME));
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        return pair.north.awaitStatus(GROUP_NAME).protection();
     }
 
     @Test

@@ -60,16 +60,22 @@ final class SourceDamage {
     }
 
     /**
-     * Returns whether {@code block} is lost, and a restore in place since the delta's {@code base} took it from a backup. Any
-     * other block is a write that the standby lacks, or one that it has had intact.
+     * Returns whether {@code block} is lost, and a restore in place since the delta's {@code base} took it from a backup, and replaced
+     * another. Any other block is a write that the standby lacks, or one that it has had intact.
      */
     boolean isLostInRestore(Snapshot base, DamagedBlocks block) {
         // The read may have outlasted its transfer, and the target's layer with it.
         return context.getLog().isLostOnAllReplicas(block)
                 && context.getCommitted().listRetainedLayerIds().contains(block.layerId())
+                && streamReplacedContents(base).anyMatch(backup -> matchesChange(true, backup.layerId(), block))
                 && streamRestorableLayerIds(base)
-                        .anyMatch(layerId -> layerId != Layers.EMPTY
-                                && isKnownUnchanged(layerId, block.layerId(), block.startAddress()));
+                        .anyMatch(layerId -> layerId != Layers.EMPTY && matchesChange(false, layerId, block));
+    }
+
+    private Stream<StoredBackup> streamReplacedContents(Snapshot base) {
+        return context.getCommitted().listBackups().stream()
+                .filter(backup -> backup.label().cause() == Backup.Cause.RESTORE_IN_PLACE
+                        && backup.label().epoch() >= base.epoch());
     }
 
     /**
@@ -77,20 +83,22 @@ final class SourceDamage {
      * only through the restore. The layer that the restore's backup is compared with outlasts the restored backup.
      */
     private Stream<Long> streamRestorableLayerIds(Snapshot base) {
-        var backups = context.getCommitted().listBackups();
-        long replacedEpoch = backups.stream()
-                .map(StoredBackup::label)
-                .filter(label -> label.cause() == Backup.Cause.RESTORE_IN_PLACE && label.epoch() >= base.epoch())
-                .mapToLong(Backup::epoch)
+        long replacedEpoch = streamReplacedContents(base)
+                .mapToLong(backup -> backup.label().epoch())
                 .max()
                 .orElse(-1);
-        return backups.stream()
+        return context.getCommitted().listBackups().stream()
                 .filter(backup -> backup.label().epoch() <= replacedEpoch)
                 .flatMap(backup -> Stream.of(backup.layerId(), backup.forkLayerId()));
     }
 
-    /** After a cache miss it returns false, until a lookup in the background has the answer. The transfer repeats its read. */
-    private boolean isKnownUnchanged(long baseLayerId, long layerId, long address) {
+    /**
+     * Returns whether {@code block} is among the changes from {@code baseLayerId} exactly if {@code expectsChange}. After a cache miss
+     * it returns false, until a lookup in the background has the answer. The transfer repeats its read.
+     */
+    private boolean matchesChange(boolean expectsChange, long baseLayerId, DamagedBlocks block) {
+        long layerId = block.layerId();
+        long address = block.startAddress();
         if (layerId != lookupLayerId) {
             lookupLayerId = layerId;
             lookupResults.clear();
@@ -98,11 +106,12 @@ final class SourceDamage {
         Query query = createQuery(baseLayerId, layerId, address);
         if (!lookupResults.containsKey(query)) {
             try {
-                return context.getLayers()
-                        .withoutBlocking()
-                        .listChanges(baseLayerId, layerId, address, address + 1, 1)
-                        .extents()
-                        .isEmpty();
+                return expectsChange
+                        != context.getLayers()
+                                .withoutBlocking()
+                                .listChanges(baseLayerId, layerId, address, address + 1, 1)
+                                .extents()
+                                .isEmpty();
             } catch (CacheMissException _) {
                 lookupResults.put(query, null);
                 context.getLayers()
@@ -118,7 +127,7 @@ final class SourceDamage {
         }
         Boolean isChanged = lookupResults.get(query);
         hasMissedLookup |= isChanged == null;
-        return isChanged != null && !isChanged;
+        return isChanged != null && isChanged == expectsChange;
     }
 
     private void abandonIfOverwritten(long layerId, long address) {

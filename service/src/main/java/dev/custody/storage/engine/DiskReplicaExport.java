@@ -13,6 +13,7 @@ import dev.custody.storage.layer.Mapping;
 import dev.custody.storage.layer.MergeScan;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -141,7 +142,7 @@ final class DiskReplicaExport implements ReplicaExport {
                         layer.completedAddress(),
                         skipsDamage ? List.of() : describeLostBlocks(layer.layerId(), result.damagedBlocks())),
                 skipsDamage ? List.of() : result.damagedBlocks(),
-                skipsDamage || allowsUnreadBlocks ? List.of() : result.unreadBlocks());
+                skipsDamage ? List.of() : result.unreadBlocks());
     }
 
     private List<ReplicaChunk.LostBlock> describeLostBlocks(long layerId, List<Mapping.Data> damagedBlocks) {
@@ -167,13 +168,14 @@ final class DiskReplicaExport implements ReplicaExport {
         List<Mapping.Data> damagedBlocks = read.damagedBlocks().stream()
                 .filter(block -> !isLostAddress.test(block.startAddress()))
                 .toList();
-        if (damagedBlocks.isEmpty()) {
+        if (damagedBlocks.isEmpty() && !allowsUnreadBlocks) {
             damagedBlocks = read.unreadBlocks();
         }
         if (damagedBlocks.isEmpty()) {
             slot.deliver(read.chunk().last(), () -> onChunk.accept(read.chunk()));
         } else {
-            fail.accept(BlockReader.describeDamage(damagedBlocks, read.chunk().layerId()));
+            fail.accept(BlockReader.describeDamage(
+                    damagedBlocks, Set.copyOf(read.unreadBlocks()), read.chunk().layerId()));
         }
     }
 }

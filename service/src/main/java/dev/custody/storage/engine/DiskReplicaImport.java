@@ -169,6 +169,11 @@ final class DiskReplicaImport implements ReplicaImport {
     }
 
     @Override
+    public LogPosition getPosition() {
+        return new LogPosition(header.appliedTerm(), header.appliedIndex());
+    }
+
+    @Override
     public boolean extendsReplica() {
         return replicaIndex > 0;
     }
@@ -393,9 +398,9 @@ final class DiskReplicaImport implements ReplicaImport {
                     .filter(range -> range.endAddress() > address)
                     .forEach(ranges::add);
         }
-        var position = new LogPosition(header.appliedTerm(), header.appliedIndex());
         var copy = new StagedCopy(
-                new CopyBasis(position, header.listFirstOrigins(), ranges, written.stagedBytes(), listReplacedRanges()),
+                new CopyBasis(
+                        getPosition(), header.listFirstOrigins(), ranges, written.stagedBytes(), listReplacedRanges()),
                 replicaIndex,
                 base,
                 layers);

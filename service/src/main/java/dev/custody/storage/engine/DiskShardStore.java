@@ -15,6 +15,7 @@ import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.file.Volume;
 import dev.custody.storage.log.EntryCache;
 import dev.custody.storage.log.EntryLocation;
+import dev.custody.storage.log.LogGap;
 import dev.custody.storage.log.LogRecord;
 import dev.custody.storage.log.RecordHeader;
 import dev.custody.storage.log.WriteActivity;
@@ -40,6 +41,7 @@ public final class DiskShardStore implements ShardStore {
     private final Maintenance maintenance;
     private final DamageReporter damageReporter;
     private final StateBudget stateBudget;
+    private @Nullable HiddenGroups hiddenGroups;
 
     private DiskShardStore(StorageContext context, Manifest manifest, WriteActivity activity) {
         this.context = context;
@@ -83,6 +85,10 @@ public final class DiskShardStore implements ShardStore {
                 .getLog()
                 .getContinuations()
                 .addEntries(group.getLog().getContinuations()));
+        successor.hiddenGroups = store.hiddenGroups;
+        if (store.hiddenGroups != null) {
+            successor.context.files().holdFiles(store.hiddenGroups.listFiles());
+        }
         return successor.finishRecovery(replayedManifest);
     }
 
@@ -207,6 +213,11 @@ public final class DiskShardStore implements ShardStore {
             return group;
         }
         GroupImage image = GroupImage.createEmpty(groupId);
+        LogGap gap = hiddenGroups == null ? null : hiddenGroups.claimGap(groupId);
+        if (gap != null) {
+            image = image.withReplayedRecords(image.log().withGap(gap), null);
+            services.checkpointer().requestCheckpoint();
+        }
         return replaceGroup(image, image.encode());
     }
 
@@ -239,6 +250,7 @@ public final class DiskShardStore implements ShardStore {
         var replay = new LogReplay(context, manifest.salt(), groups, this::replayRecord);
         long nextSegmentNumber = replay.replaySegments(manifest.firstSegmentNumber(), services.writeAheadLog());
         replay.replayEarlierGaps(manifest.firstSegmentNumber());
+        hiddenGroups = replay.findHiddenGroups();
         return replay.needsManifest()
                 ? new Manifest(
                         manifest.salt(),

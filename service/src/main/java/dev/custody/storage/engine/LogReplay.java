@@ -46,6 +46,7 @@ final class LogReplay {
     private final Map<UUID, DiskGroupStore> groups;
     private final RecordTarget target;
     private boolean needsManifest;
+    private @Nullable HiddenGroups hiddenGroups;
 
     /** {@code groups} is a live view of the shard's groups, which {@code target} changes. */
     LogReplay(StorageContext context, long salt, Map<UUID, DiskGroupStore> groups, RecordTarget target) {
@@ -58,6 +59,12 @@ final class LogReplay {
     /** Returns whether another replay could have another result, so that a manifest must record this one before any write. */
     boolean needsManifest() {
         return needsManifest;
+    }
+
+    /** Returns null unless unreadable sectors may have hidden all records of a group. */
+    @Nullable
+    HiddenGroups findHiddenGroups() {
+        return hiddenGroups;
     }
 
     /** Replays the segments from {@code firstNumber} on, and returns the number of the next one. */
@@ -76,9 +83,14 @@ final class LogReplay {
             DiskGroupStore group = groups.get(groupId);
             if (group != null) {
                 group.getStaging().replayRecord(new byte[0]);
-                addGap(group.getLog(), start, lastNumber);
+                DiskGroupLog log = group.getLog();
+                log.setGap(createGap(log.getGap(), getLastEntry(log), start, lastNumber));
             }
         });
+        if (pass.firstGapPosition != null) {
+            hiddenGroups = new HiddenGroups(
+                    createGap(null, new LogPosition(0, 0), pass.firstGapPosition, lastNumber), pass.groupIdsSinceGap);
+        }
         return Math.max(firstNumber, lastNumber + 1);
     }
 
@@ -131,8 +143,7 @@ final class LogReplay {
     }
 
     /** An earlier gap keeps its start, so that a later start reads both. */
-    private void addGap(DiskGroupLog log, RecordPosition start, long lastNumber) {
-        LogGap previous = log.getGap();
+    private LogGap createGap(@Nullable LogGap previous, LogPosition lastEntry, RecordPosition start, long lastNumber) {
         List<String> fileNames = Stream.of(
                         LongStream.rangeClosed(start.segmentNumber(), lastNumber)
                                 .mapToObj(FileKind.SEGMENT::formatName),
@@ -143,23 +154,17 @@ final class LogReplay {
                 .flatMap(names -> names)
                 .distinct()
                 .toList();
-        log.setGap(
-                previous == null
-                        ? new LogGap(
-                                start.segmentNumber(),
-                                start.position(),
-                                lastNumber,
-                                getLastEntry(log),
-                                fileNames,
-                                List.of(lastNumber))
-                        : new LogGap(
-                                previous.segmentNumber(),
-                                previous.position(),
-                                lastNumber,
-                                previous.lastEntry(),
-                                fileNames,
-                                Stream.concat(previous.tailNumbers().stream(), Stream.of(lastNumber))
-                                        .toList()));
+        return previous == null
+                ? new LogGap(
+                        start.segmentNumber(), start.position(), lastNumber, lastEntry, fileNames, List.of(lastNumber))
+                : new LogGap(
+                        previous.segmentNumber(),
+                        previous.position(),
+                        lastNumber,
+                        previous.lastEntry(),
+                        fileNames,
+                        Stream.concat(previous.tailNumbers().stream(), Stream.of(lastNumber))
+                                .toList());
     }
 
     private static LogPosition getLastEntry(DiskGroupLog log) {

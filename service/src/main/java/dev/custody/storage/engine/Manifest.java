@@ -5,6 +5,8 @@ import dev.custody.storage.UnreadableSectorException;
 import dev.custody.storage.file.Checksums;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.Volume;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -60,20 +62,27 @@ record Manifest(long salt, long firstSegmentNumber, List<byte[]> groupImages) {
     private static Map<String, ByteBuffer> readIntactFiles(Volume volume) {
         List<String> existingNames = volume.listFiles();
         Map<String, ByteBuffer> intactFiles = new LinkedHashMap<>();
-        boolean hasReadError;
+        UnreadableSectorException readError;
         do {
-            hasReadError = false;
+            readError = null;
             for (String name :
                     FILE_NAMES.stream().filter(existingNames::contains).toList()) {
                 try {
                     intactFiles.put(name, readVerified(volume, name));
                 } catch (CorruptDataException damage) {
-                    hasReadError |= damage instanceof UnreadableSectorException;
+                    readError = damage instanceof UnreadableSectorException error ? error : readError;
                     LOG.error("a copy of the manifest is damaged: {}", damage.getMessage());
                 }
             }
-        } while (intactFiles.isEmpty() && hasReadError && volume.waitForReadRetry());
-        if (intactFiles.isEmpty()) {
+        } while (intactFiles.isEmpty() && readError != null && volume.waitForReadRetry());
+        if (intactFiles.isEmpty() && readError != null) {
+            // The error can end and affect all replicas, so the shard must not be set aside as damaged.
+            throw new UncheckedIOException(
+                    ("cannot read files=%s of %s. Start the node again once its disk works or, to have that shard's replicas"
+                                    + " rebuilt from other nodes, rename that directory first")
+                            .formatted(FILE_NAMES, volume),
+                    new IOException(readError));
+        } else if (intactFiles.isEmpty()) {
             throw new CorruptDataException("files=%s are both damaged or missing".formatted(FILE_NAMES));
         }
         return intactFiles;

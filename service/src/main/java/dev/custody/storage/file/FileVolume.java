@@ -297,6 +297,11 @@ public final class FileVolume implements Volume, AutoCloseable {
     }
 
     @Override
+    public String toString() {
+        return "directory=" + directory;
+    }
+
+    @Override
     public void close() {
         access("close the files in", "", path -> {
             openFiles.evictAll();

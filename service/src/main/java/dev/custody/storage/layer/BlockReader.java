@@ -68,7 +68,7 @@ public final class BlockReader {
         boolean isChunk = 2 * blockCount >= context.options().runSegmentBlockCount()
                 && blockCount * BLOCK_BYTES <= BlockBuffer.MAX_POOLED_BYTES;
         Result result = isChunk ? readIntoBuffer(step) : readBatch(step);
-        checkUndamaged(result.damagedBlocks(), layerId);
+        checkUndamaged(result.damagedBlocks(), result.unreadBlocks(), layerId);
         verifyHoles(step);
         return result.blocks();
     }
@@ -80,7 +80,8 @@ public final class BlockReader {
         for (Mapping.Data data : step.data()) {
             transfers.add(new Transfer(data, (int) (data.startAddress() - step.startAddress()) * BLOCK_BYTES));
         }
-        checkUndamaged(runTransfers(transfers, content), layerId);
+        Set<Integer> unreadOffsets = readRanges(transfers, ByteBuffer.wrap(content));
+        checkUndamaged(findDamagedBlocks(transfers, content), listUnreadBlocks(transfers, unreadOffsets), layerId);
         transfers.forEach(transfer -> checkNotLost(transfer, content));
         verifyHoles(step);
         return content;
@@ -152,18 +153,15 @@ public final class BlockReader {
         List<Transfer> transfers = listTransfers(step, blocks.getDataOffset(0));
         Set<Integer> unreadOffsets = readRanges(transfers, ByteBuffer.wrap(blocks.getBytes()));
         return new Result(
-                blocks,
-                findDamagedBlocks(transfers, blocks.getBytes()),
-                unreadOffsets.isEmpty()
-                        ? List.of()
-                        : selectBlocks(transfers, (offset, _) -> unreadOffsets.contains(offset)));
+                blocks, findDamagedBlocks(transfers, blocks.getBytes()), listUnreadBlocks(transfers, unreadOffsets));
     }
 
-    /** Like {@link #readBatch}, but a frame can refer to the result's data without a copy. It lists no block as unread. */
+    /** Like {@link #readBatch}, but a frame can refer to the result's data without a copy. */
     private Result readIntoBuffer(MergeScan.Step step) {
         int[] checksums = step.listChecksums();
         try (BlockBuffer data = context.volume().allocateBuffer(checksums.length * BLOCK_BYTES)) {
-            readRanges(listTransfers(step, 0), data.getContent());
+            List<Transfer> transfers = listTransfers(step, 0);
+            Set<Integer> unreadOffsets = readRanges(transfers, data.getContent());
             BlockBatch blocks = BlockBatch.joinParts(
                     BlockBatch.encodeIndex(step.extents(), checksums, 0).array(), data.createReference());
             return new Result(
@@ -172,7 +170,7 @@ public final class BlockReader {
                                     && IntStream.of(checksums).noneMatch(value -> value == ZERO_BLOCK_CHECKSUM)
                             ? List.of()
                             : findDamagedBlocks(listTransfers(step, blocks.getDataOffset(0)), blocks.getBytes()),
-                    List.of());
+                    listUnreadBlocks(transfers, unreadOffsets));
         }
     }
 
@@ -187,10 +185,10 @@ public final class BlockReader {
         return transfers;
     }
 
-    /** Returns the damaged blocks. */
-    private List<Mapping.Data> runTransfers(List<Transfer> transfers, byte[] target) {
-        readRanges(transfers, ByteBuffer.wrap(target));
-        return findDamagedBlocks(transfers, target);
+    private static List<Mapping.Data> listUnreadBlocks(List<Transfer> transfers, Set<Integer> unreadOffsets) {
+        return unreadOffsets.isEmpty()
+                ? List.of()
+                : selectBlocks(transfers, (offset, _) -> unreadOffsets.contains(offset));
     }
 
     /**
@@ -291,9 +289,10 @@ public final class BlockReader {
         return blocks;
     }
 
-    private static void checkUndamaged(List<Mapping.Data> damagedBlocks, long layerId) {
+    private static void checkUndamaged(
+            List<Mapping.Data> damagedBlocks, List<Mapping.Data> unreadBlocks, long layerId) {
         if (!damagedBlocks.isEmpty()) {
-            throw describeDamage(damagedBlocks, layerId);
+            throw describeDamage(damagedBlocks, Set.copyOf(unreadBlocks), layerId);
         }
     }
 

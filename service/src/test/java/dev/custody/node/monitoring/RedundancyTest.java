@@ -31,7 +31,7 @@ class RedundancyTest {
     @ParameterizedTest
     @CsvSource({"1, false", "2, true", ", true"})
     void probeCountsOnlyTheBootsThatAnswer(Long answeringBootId, boolean expectsMissing) {
-        var log = new LogReport(PLACEMENT.groupId(), 1, 1, 1, 5, true, false, false);
+        var log = new LogReport(PLACEMENT.groupId(), 1, 1, 1, 5, true, false, false, 0);
 
         Redundancy redundancy = createRedundancy(null, false).probeMembers(List.of(PLACEMENT), (_, names) -> {
             String name = names.getFirst();

@@ -9,6 +9,7 @@ import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.file.FileKind;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -221,6 +222,33 @@ class ReadErrorTest {
         cutPower();
         assertThat(fixture.getLog().mayLackEntries()).isFalse();
         assertThat(fixture.readVersions(ROOT)).isEqualTo(Map.of(10L, 10L, 11L, 7L, 12L, 7L));
+    }
+
+    /** {@link ShardDirectory} would set the shard aside after a {@link CorruptDataException}. */
+    @Test
+    void startFailsWhileBothManifestsAreUnreadable() {
+        fixture.write(ROOT, BLOCKS);
+        volume.setReadErrors(name -> name.startsWith(Manifest.FILE_NAME));
+
+        assertThat(assertThrows(UncheckedIOException.class, this::cutPower)).hasMessageContaining("rename");
+
+        volume.setReadErrors(_ -> false);
+        cutPower();
+        assertThat(fixture.readVersions(ROOT)).isEqualTo(VERSIONS);
+    }
+
+    @Test
+    void groupThatWasKnownAtStartInheritsNoGapAfterItsDeletion() {
+        fixture.write(ROOT, BLOCKS);
+        fixture.finishBackgroundWork();
+        fixture.write(ROOT, BLOCKS);
+        volume.setReadErrors(FileKind.SEGMENT::matchesName);
+        cutPower();
+        volume.setReadErrors(_ -> false);
+
+        fixture.getStore().deleteGroup(StoreFixture.GROUP_ID);
+
+        assertThat(fixture.getLog().mayLackEntries()).isFalse();
     }
 
     @Test
