@@ -339,6 +339,7 @@ test('formats a repair with its rate and estimate only while data arrives', () =
     remaining_bytes: 3072,
     bytes_per_second: 1024,
     remaining_seconds: 3,
+    may_hold_lost_block: false,
   };
   assert.match(formatRepair(repair), /^copying: 1(\.0)? KiB of 4(\.0)? KiB at 1(\.0)? KiB\/s, 3(\.0)? s left$/i);
   assert.match(formatRepair({ ...repair, remaining_seconds: null }), /of 4(\.0)? KiB$/);
