@@ -37,7 +37,7 @@ Model testers noted these, and a model developer examined them. "By reading" mea
 | After an operator's takeover, losing the witness holds the other side | Fixed earlier: `witness-outage-holds-split-group.md` |
 | A revocation outlasts its resync | Fixed earlier: `ended-revocation-blocks-takeover.md` |
 | A `report` group keeps a hidden `cut` | Fixed earlier: `report-group-hides-cut.md` |
-| A cut within 5 s of `region pair --witness` holds an idle `hold` group | True by reading, and not run. The group has no lease under the new settings until the link returns or an operator takes over |
+| A cut within 5 s of `region pair --witness` holds an idle `hold` group | Narrowed to one commit and round trip: `cut-after-witness-change-holds-idle-group.md` |
 | A heal of one round trip leaves the standby armed | Refuted by reading: it stays armed only while the peer reports an age within the RPO |
 | The witness's formats are not recorded | Fixed earlier: `StoredNamesTest` has them |
 | The balancer on small volumes, racks, a deposed leader's job lists, a member's change of address | Not examined |

@@ -75,6 +75,24 @@ final class WitnessOutageTest {
         }
     }
 
+    /** The delays cover the interval at which an idle group is advanced. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 12, 14})
+    void cutJustAfterAChangeOfTheWitnessHoldsNoIdleGroup(int idleSeconds) {
+        var sites = new WitnessFixture(1, Duration.ofSeconds(30), OnIsolation.HOLD);
+        sites.northWriter.stopWriting();
+        sites.southWriter.stopWriting();
+        sites.runFor(idleSeconds);
+        sites.changeWitness(sites.pair.north, 2, WitnessFixture.SPARE_ADDRESS);
+        sites.changeWitness(sites.pair.south, 2, WitnessFixture.SPARE_ADDRESS);
+        sites.runFor(1);
+
+        sites.pair.cutLink();
+        sites.runFor(20);
+
+        assertThat(sites.pair.north.awaitStatus(GROUP_NAME).writeRestriction()).isEqualTo(WriteRestriction.NONE);
+    }
+
     @Test
     void lossOfWitnessHoldsNoWriteAfterOperatorsTakeover() {
         var sites = new WitnessFixture(1, Duration.ofMinutes(10), OnIsolation.HOLD);

@@ -69,6 +69,7 @@ public final class PathMonitor {
     private final Map<String, View> viewsByNode = new HashMap<>();
     private final DeferredTasks deferredTasks;
     private final Map<String, Path> pathsByPeerNode = new HashMap<>();
+    private long witnessSettingsVersion;
 
     public PathMonitor(
             ShardContext shard, PrimaryTicker ticker, DeferredTasks deferredTasks, TransferScheduler transfers) {
@@ -95,11 +96,13 @@ public final class PathMonitor {
         }
     }
 
-    /** Returns whether any node of the peer region has come, gone or reconnected since the last call. */
+    /** Returns whether any node of the peer region has come, gone or reconnected since the last call, or the witness was changed. */
     public boolean samplePaths() {
         queueProbe.advance();
         List<String> peerNodes = link.listNodes();
-        boolean hasChanged = false;
+        long settingsVersion = witness.getSettings().getSettingsVersion();
+        boolean hasChanged = settingsVersion != witnessSettingsVersion;
+        witnessSettingsVersion = settingsVersion;
         for (String peerNode : peerNodes) {
             Path path = getPath(peerNode);
             if (path.isReachable != link.isReachable(peerNode)) {
