@@ -11,4 +11,4 @@ Found by a model tester of 0.4.0 (`absent_node_deletes_points`, `absent_node_cau
 **Cost.** On a volume with under two reserves available, even a short absence is repaired by an incremental copy, and not from the log.
 
 A higher threshold alone would still refuse a resync that needs the log's space. Ending the credit when the log drops a file, and not when the file is deleted, would show
-a shortage for the duration of the deletion, and thinning acts at once. Bulk files get no credit, because layers may share them.
+a shortage for the duration of the deletion, and thinning acts at once. Bulk files got their credit [later](retained-bulk-files-refuse-resync.md).

@@ -17,7 +17,7 @@
 | A resync's size is counted from the oldest snapshot after an adopted branch | [Fixed](../bugs/resync-count-includes-adopted-data.md) |
 | A `from:` copy can fill the standby | Reproduced, and not changed: it does so like any write, and the status says `standby_full`. In one simulator run, removing the incomplete disk protected the group again |
 | A point was gone at 39.9 s of a `keep` of 40 s | Not reproduced, and the record was not examined. By reading, `keep` starts at a clock entry after the point's successor, and a change of primary only loses time. `PointOracle` checks that |
-| Retained log in bulk files can refuse a resync | Not examined. Such a refusal comes before the point of no return |
+| Retained log in bulk files can refuse a resync | [Fixed](../bugs/retained-bulk-files-refuse-resync.md) |
 | A standby checks no byte limit for mirrored points, which could refuse a stand-down | Not reproduced. By reading the check is absent, but the sender stops at 8 MiB, and a stand-down has 24 |
 | A status says `protected` above its RPO | [Fixed earlier](../bugs/protected-status-exceeds-rpo.md) |
 | Points stay in one region for 10 to 26 s of `protected` | Refuted by reading: they are copied one at a time, and `group show` counts them |

@@ -68,6 +68,35 @@ final class RetainedLogSpaceTest {
         pair.awaitMirrored(pair.south, GROUP_NAME);
     }
 
+    @Test
+    void doesNotRefuseAResyncAfterCatchUpsThroughBulkFiles() {
+        int diskBytes = 5 * MIB;
+        var pair = new PairFixture(1, diskBytes);
+        pair.listFollowers(pair.south).getLast().crash();
+        var disk = new ModelDisk(pair.north, GROUP_NAME, null, new byte[diskBytes]);
+        for (int round = 0; round < 2; round++) {
+            pair.cutLink();
+            pair.scheduler.runFor(Duration.ofSeconds(70));
+            disk.writeDenseRange(0, diskBytes);
+            pair.scheduler.runFor(Duration.ofSeconds(70));
+            pair.link.healPartitions();
+            pair.awaitMirrored();
+        }
+        pair.cutLink();
+        pair.south.forceTakeover(GROUP_NAME);
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        disk.writeDenseRange(0, diskBytes);
+        pair.scheduler.runFor(Duration.ofMinutes(2));
+        limitFreeSpace(pair.south, 5 * MIB);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        pair.link.healPartitions();
+
+        var result = pair.south.runJob(GROUP_NAME, JobAction.RESYNC, false, JobTarget.NONE);
+
+        assertThat(result.outcome()).as("%s", result).isEqualTo(Outcome.DONE);
+        pair.awaitMirrored();
+    }
+
     /** The writer is ten times as fast as the path to the empty replica, and changes a quarter of the disk. */
     @Test
     void rebuildEndsAlthoughItsLogDoesNotFit() {

@@ -25,6 +25,7 @@ import dev.custody.storage.log.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -421,11 +422,13 @@ final class DiskGroupLog implements GroupLog {
         return locations.estimateBytes(previousIndex, endIndex);
     }
 
-    /** Tells the space monitor of the archives that only other replicas need. Layers may still refer to their bulk files. */
+    /** Tells the space monitor of the archives that only other replicas need, with the bulk files that no layer refers to. */
     void recordRetainedBytes() {
-        locations
-                .listArchivesThrough(group.getAppliedIndex())
-                .forEach(archive -> context.space().recordRetainedLog(archive.fileName(), archive.countOwnBytes()));
+        List<Archive> archives = locations.listArchivesThrough(group.getAppliedIndex());
+        Set<String> layerFileNames =
+                archives.isEmpty() ? Set.of() : Set.copyOf(group.getTree().listFiles());
+        archives.forEach(archive ->
+                context.space().recordRetainedLog(archive.fileName(), archive.countExclusiveBytes(layerFileNames)));
     }
 
     /** Returns whether the entries after {@code previousIndex} are all present, and few enough to be kept on a nearly full volume. */

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,8 +64,15 @@ public record Archive(
         return getBulkRecords().byteCount() + countOwnBytes();
     }
 
+    /** Returns what the archive's deletion frees. Its bulk files count only if none is among {@code layerFileNames}. */
+    public long countExclusiveBytes(Set<String> layerFileNames) {
+        return getBulkRecords().fileNames().stream().anyMatch(layerFileNames::contains)
+                ? countOwnBytes()
+                : countRecordBytes();
+    }
+
     /** Omits the records in bulk files. */
-    public long countOwnBytes() {
+    private long countOwnBytes() {
         return (long) endPosition - RECORDS_POSITION;
     }
 
