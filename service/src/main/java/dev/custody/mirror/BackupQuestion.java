@@ -69,6 +69,15 @@ public sealed interface BackupQuestion<R extends BackupReply> {
         }
     }
 
+    /** The receiver asks its gateways from which IP addresses a client of {@code GROUP/DISK} is connected. From feature level 2. */
+    @Wire(30)
+    record ListConnectedHosts() implements BackupQuestion<BackupReply.ConnectedHosts> {
+        @Override
+        public Class<BackupReply.ConnectedHosts> getReplyType() {
+            return BackupReply.ConnectedHosts.class;
+        }
+    }
+
     @Wire(3)
     record DescribeCopy(@Wire(1) String backupId) implements BackupQuestion<BackupReply.CopyStatus> {
         @Override

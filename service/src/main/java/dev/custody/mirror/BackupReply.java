@@ -26,6 +26,9 @@ public sealed interface BackupReply {
     @Wire(5)
     record DeletionsCompleted(@Wire(1) List<String> backupIds) implements BackupReply {}
 
+    @Wire(30)
+    record ConnectedHosts(@Wire(1) List<String> hosts) implements BackupReply {}
+
     /** {@code objection} is null if the deletion may proceed. */
     @Wire(2)
     record Vote(

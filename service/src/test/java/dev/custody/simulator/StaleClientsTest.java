@@ -555,6 +555,29 @@ final class StaleClientsTest {
         assertThat(south.awaitStatus(GROUP_NAME).clientEntries().fenced()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clearIsRefusedWhileAFencedClientIsConnectedInThePeer(boolean endsWithItsNode) {
+        ClientConnection client = attachMirroredClient();
+        pair.cutLink();
+        assertThat(client.writeByte(0)).isNull();
+        south.forceTakeover(GROUP_NAME);
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        CommandResult refused = south.runJob(GROUP_NAME, JobAction.CLEAR_ATTACHMENTS, false, JobTarget.NONE);
+        assertThat(refused.reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+        assertThat(refused.message()).contains("192.0.2.1");
+
+        if (endsWithItsNode) {
+            pair.restartRegion(north, _ -> {});
+            pair.scheduler.runFor(Duration.ofSeconds(10));
+        } else {
+            client.closeSocket();
+        }
+        completeJob(south, JobAction.CLEAR_ATTACHMENTS, JobTarget.NONE);
+    }
+
     @Test
     void splitStopsNoClientWithEpoch() {
         splitWithClients("192.0.2.2", true);

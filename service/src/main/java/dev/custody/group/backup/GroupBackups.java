@@ -67,6 +67,8 @@ public final class GroupBackups {
             case BackupQuestion.VoteOnDeletion vote -> deletions.voteOnDeletion(vote);
             case BackupQuestion.CompleteDeletions completion -> deletions.completeDeletions(completion);
             case BackupQuestion.DescribeCopy(String backupId) -> deletions.describeCopy(backupId);
+            case BackupQuestion.ListConnectedHosts _ ->
+                throw new IllegalArgumentException("question=%s needs an asynchronous answer".formatted(question));
         };
     }
 

@@ -1,6 +1,7 @@
 package dev.custody.group.command;
 
 import dev.custody.custody.Refusal;
+import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.GroupAction;
@@ -9,6 +10,8 @@ import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.RegionAttachments;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.PeerHosts;
+import dev.custody.mirror.BackupQuestion;
 import dev.custody.mirror.Layout;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.NameLists;
@@ -26,9 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 record ClearAttachmentsAction(
         PrimaryContext context,
+        GroupMirror mirror,
         UnmanagedClientCheck clientCheck,
         boolean force,
-        @Nullable String confirmedMessage) implements GroupAction {
+        @Nullable String confirmedMessage)
+        implements GroupAction {
     private static final String KEPT_PREFIX = "; may still be connected, and may write: ";
     private static final String UNREACHABLE_PREFIX =
             "; the clients of these nodes are unknown, because they did not answer: ";
@@ -40,6 +45,38 @@ record ClearAttachmentsAction(
 
     @Override
     public void execute(AttemptRun run) {
+        if (force || listAdmittedPeerHosts().isEmpty() || !context.isLinkUp()) {
+            checkLocalClients(run);
+            return;
+        }
+        mirror.askPeer(new BackupQuestion.ListConnectedHosts(), reply -> {
+            if (run.isAllowed(() -> reply == null ? null : checkStoppedInPeer(reply.hosts()))) {
+                checkLocalClients(run);
+            }
+        });
+    }
+
+    /** Lists the hosts of the peer's clients that this clear would admit. */
+    private List<String> listAdmittedPeerHosts() {
+        GroupState state = context.getProposed();
+        PeerHosts hosts = state.getExternalClients().getPeerHosts();
+        return state.getUnguardedWriters().hasStalePeerClients() ? hosts.all() : hosts.fenced();
+    }
+
+    private @Nullable Refusal checkStoppedInPeer(List<String> connectedHosts) {
+        List<String> hosts = listAdmittedPeerHosts().stream()
+                .filter(connectedHosts::contains)
+                .toList();
+        return hosts.isEmpty()
+                ? null
+                : context.getRules()
+                        .refuse(
+                                RefusalReason.CLIENTS_ATTACHED,
+                                "clients that have cached other content of {group} are still connected in {peer}, from %s. Next: stop them and repeat this command, with --force if they cannot reach {local}"
+                                        .formatted(NameLists.abbreviateNames(hosts)));
+    }
+
+    private void checkLocalClients(AttemptRun run) {
         if (context.describeClientEntries().equals(ClientEntries.NONE)) {
             clearEntries(run, Set.of(), List.of());
             return;

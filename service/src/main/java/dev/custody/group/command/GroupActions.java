@@ -162,8 +162,8 @@ public final class GroupActions {
         JobTarget target = request.target();
         var confirmation = new RestoreConfirmation(request.confirmedMessage(), target.at() != null);
         if (request.action() == JobAction.CLEAR_ATTACHMENTS) {
-            run.runAction(
-                    new ClearAttachmentsAction(context, clientCheck, request.force(), request.confirmedMessage()));
+            run.runAction(new ClearAttachmentsAction(
+                    context, mirror, clientCheck, request.force(), request.confirmedMessage()));
         } else if (target.at() == null) {
             runChange(run, target, request.force(), confirmation);
         } else if (!run.answerIfClosed()) {

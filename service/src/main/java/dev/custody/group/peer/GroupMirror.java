@@ -118,7 +118,7 @@ public final class GroupMirror {
                 localReport::buildReport,
                 this::getPeerProgress);
         this.sender = new DeltaSender(context, channel, this::measureAgeMillis, transfers, budget);
-        this.responder = new QueryResponder(context, link, sender, localReport);
+        this.responder = new QueryResponder(context, link, sender, localReport, peerClients);
         this.receiver = new DeltaReceiver(context, channel, transfers, scans);
         this.copyQueue = new CopyQueue(context, channel, transfers, budget);
         this.branch = new BranchLifecycle(context, channel, budget);

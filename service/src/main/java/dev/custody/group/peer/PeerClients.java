@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -193,25 +194,31 @@ final class PeerClients {
         }
     }
 
-    /** An entry outlasts a connection that ended with its node, so only the gateways know from which hosts one is open. */
     private void decideSharedHosts(List<String> sharedHosts) {
-        List<Long> connectionIds = context.getProposed().listCurrentConnectionIds();
         isQueryRunning = true;
-        queries.startQuery(context.getGroupName(), attachments -> {
+        findConnectedHosts(connectedHosts -> {
             isQueryRunning = false;
+            PeerHosts known = context.getProposed().getExternalClients().getPeerHosts();
+            logPeerHosts(known.applyReport(
+                    known.all(), host -> known.hasOtherContent(host) || sharedHosts.contains(host), connectedHosts));
+        });
+    }
+
+    /** An entry outlasts a connection that ended with its node, so only the gateways know which of the present entries are open. */
+    void findConnectedHosts(Consumer<List<String>> callback) {
+        List<Long> connectionIds = context.getProposed().listCurrentConnectionIds();
+        queries.startQuery(context.getGroupName(), attachments -> {
             if (context.isStopped()) {
                 return;
             }
             UnguardedWriters writers = context.getProposed().getUnguardedWriters();
-            List<String> openHosts = attachments.entries().stream()
+            callback.accept(attachments.entries().stream()
                     .map(entry -> entry.client().connectionId())
-                    .filter(id -> id != null && connectionIds.contains(id) && writers.containsWriter(id))
+                    .filter(id -> id != null && connectionIds.contains(id) && writers.containsNetworkWriter(id))
                     .map(writers::getDescription)
                     .flatMap(UnguardedWriter::parseHost)
-                    .toList();
-            PeerHosts known = context.getProposed().getExternalClients().getPeerHosts();
-            logPeerHosts(known.applyReport(
-                    known.all(), host -> known.hasOtherContent(host) || sharedHosts.contains(host), openHosts));
+                    .distinct()
+                    .toList());
         });
     }
 

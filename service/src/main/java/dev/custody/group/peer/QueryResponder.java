@@ -24,11 +24,18 @@ final class QueryResponder {
     private final Network link;
     private final DeltaSender sender;
     private final LocalReport localReport;
+    private final PeerClients peerClients;
     private final Set<Long> unansweredQueryIds = new HashSet<>();
     private long lastFreshQueryId;
     private boolean isInterimAnswerPending;
 
-    QueryResponder(PrimaryContext context, Network link, DeltaSender sender, LocalReport localReport) {
+    QueryResponder(
+            PrimaryContext context,
+            Network link,
+            DeltaSender sender,
+            LocalReport localReport,
+            PeerClients peerClients) {
+        this.peerClients = peerClients;
         this.context = context;
         this.link = link;
         this.sender = sender;
@@ -46,6 +53,11 @@ final class QueryResponder {
             sendInterimAnswer(peerNode);
         }
         if (unansweredQueryIds.size() == MAX_UNANSWERED_QUERY_COUNT || !unansweredQueryIds.add(query.queryId())) {
+            return;
+        }
+        if (query.question() instanceof BackupQuestion.ListConnectedHosts) {
+            peerClients.findConnectedHosts(hosts ->
+                    sendAnswer(peerNode, query, new BackupReply.ConnectedHosts(hosts), UnaryOperator.identity()));
             return;
         }
         BackupReply reply = query.question() == null ? null : answerQuestion.apply(query.question());
