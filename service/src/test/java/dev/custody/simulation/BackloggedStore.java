@@ -1,5 +1,6 @@
 package dev.custody.simulation;
 
+import java.util.function.Consumer;
 import dev.custody.storage.Backlog;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
@@ -13,11 +14,16 @@ import java.util.function.BiConsumer;
 /** Delegates to a store, and reports the maximum backlog after {@code setBacklogged(true)}. */
 public class BackloggedStore implements ShardStore {
     private final ShardStore delegate;
+    private Consumer<CorruptDataException> damageObserver = _ -> {};
     private boolean isBacklogForced;
     private boolean isHung;
 
     public BackloggedStore(ShardStore delegate) {
         this.delegate = delegate;
+    }
+
+    public void setDamageObserver(Consumer<CorruptDataException> observer) {
+        damageObserver = observer;
     }
 
     public void setBacklogged(boolean isBacklogged) {
@@ -127,6 +133,6 @@ public class BackloggedStore implements ShardStore {
 
     @Override
     public void setDamageListener(BiConsumer<UUID, CorruptDataException> listener) {
-        delegate.setDamageListener(listener);
+        delegate.setDamageListener(listener.andThen((_, damage) -> damageObserver.accept(damage)));
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
@@ -135,6 +136,21 @@ final class ReplicaVerificationTest {
         pair.runJob(pair.south, JobAction.RESEED);
         pair.awaitMirrored();
         assertThat(readReplicaId(pair.south, nodeName)).isNotEqualTo(rebuiltId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a pin ends only 60 s after its last use", withExceptions = AssertionError.class)
+    void freesTheSpaceOfAPurgedGroupAfterAVerification() {
+        int dataBytes = 1 << 20;
+        PairFixture pair = new PairFixture(1, dataBytes);
+        pair.writeBytes(pair.north, dataBytes);
+        pair.awaitMirrored();
+        pair.north.awaitReply(GROUP_NAME, new GroupRequest.PinSnapshot(null));
+
+        completeJob(pair.north, JobAction.DELETE_GROUP, JobTarget.PURGE);
+        pair.scheduler.runFor(Duration.ofSeconds(45));
+
+        assertThat(pair.findPrimary(pair.north).getVolume().getAllocatedBytes()).isLessThan(dataBytes);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.custody.simulator;
 
+import java.util.LinkedHashSet;
 import dev.custody.control.jobs.JobController;
 import dev.custody.gateway.Gateway;
 import dev.custody.group.ReplicaStates;
@@ -49,6 +50,7 @@ final class SimulatedNode {
     private final String name;
     private final SimulatedRegion region;
     private final Scheduler scheduler;
+    private final Set<String> damageMessages = new LinkedHashSet<>();
     private InMemoryVolume volume;
     private InMemoryVolume savedVolume;
     private NodeProcess process;
@@ -89,6 +91,11 @@ final class SimulatedNode {
         return replicaManager;
     }
 
+    /** Lists the damage that the store has reported in any boot. */
+    List<String> listDamageMessages() {
+        return List.copyOf(damageMessages);
+    }
+
     boolean isAlive() {
         return !process.loop().isKilled();
     }
@@ -113,6 +120,7 @@ final class SimulatedNode {
                 options,
                 EncoderResources.SMALL);
         var store = new BackloggedStore(DiskShardStore.open(loop, volume, storageOptions));
+        store.setDamageObserver(damage -> damageMessages.add(damage.getMessage()));
         Shard shard = new Shard(context, store, transfers, new NodeBranchLoad());
         loop.execute(shard::start);
         replicaManager = shard.getReplicaManager();

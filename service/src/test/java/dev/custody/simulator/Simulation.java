@@ -103,7 +103,17 @@ final class Simulation implements SeededRun {
                 .as("backups after the resync of the split")
                 .isGreaterThan(initialBackupCount);
         administrator.checkPredictions();
+        checkNoDamage();
         new PeerLossScenario(deployment, chooseGroup()).run();
+    }
+
+    /** No fault of this scenario changes synced bytes, so any damage is a missing sync, even if another replica has repaired it. */
+    private void checkNoDamage() {
+        for (Site site : sites) {
+            for (SimulatedNode node : site.region().listNodes()) {
+                assertThat(node.listDamageMessages()).as("damage on %s", node.getName()).isEmpty();
+            }
+        }
     }
 
     /** Leaves an entry in the target region whose request ID no job there has. */
