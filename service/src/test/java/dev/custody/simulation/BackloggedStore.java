@@ -1,6 +1,5 @@
 package dev.custody.simulation;
 
-import java.util.function.Consumer;
 import dev.custody.storage.Backlog;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
@@ -10,6 +9,7 @@ import dev.custody.storage.StateBudget;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Delegates to a store, and reports the maximum backlog after {@code setBacklogged(true)}. */
 public class BackloggedStore implements ShardStore {

@@ -1,6 +1,5 @@
 package dev.custody.simulator;
 
-import java.util.LinkedHashSet;
 import dev.custody.control.jobs.JobController;
 import dev.custody.gateway.Gateway;
 import dev.custody.group.ReplicaStates;
@@ -26,6 +25,7 @@ import dev.custody.simulation.SimulatedEventLoop;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.engine.DiskShardStore;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

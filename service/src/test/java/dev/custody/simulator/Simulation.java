@@ -111,7 +111,9 @@ final class Simulation implements SeededRun {
     private void checkNoDamage() {
         for (Site site : sites) {
             for (SimulatedNode node : site.region().listNodes()) {
-                assertThat(node.listDamageMessages()).as("damage on %s", node.getName()).isEmpty();
+                assertThat(node.listDamageMessages())
+                        .as("damage on %s", node.getName())
+                        .isEmpty();
             }
         }
     }
