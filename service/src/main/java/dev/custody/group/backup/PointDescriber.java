@@ -79,7 +79,7 @@ public final class PointDescriber {
     }
 
     private RecoveryPointStatus.Condition computeCondition() {
-        if (new PointSpace(context).refusesGrowth()) {
+        if (!context.getCommitted().isDeleted() && new PointSpace(context).refusesGrowth()) {
             return RecoveryPointStatus.Condition.REFUSING_WRITES;
         }
         if (creation.isRefusedByLimit()) {

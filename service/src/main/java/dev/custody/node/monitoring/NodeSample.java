@@ -12,6 +12,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.model.RecoveryPointStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -79,6 +80,14 @@ record NodeSample(
         boolean isUnfilledReplacement =
                 status.epoch() == 0 && status.peer() != null && status.peer().state() == CustodyState.STANDBY;
         return isUnfilledReplacement || (status.deleted() && !status.splitBrainRisk());
+    }
+
+    /** A deleted group's points can be all that remains of it, so their thinning counts too. */
+    long countGroupsByPointCondition(RecoveryPointStatus.Condition condition) {
+        return (condition == RecoveryPointStatus.Condition.THINNED ? statuses.stream() : streamMirroredGroups())
+                .filter(status -> status.recoveryPoints() != null
+                        && status.recoveryPoints().condition() == condition)
+                .count();
     }
 
     long countGroups(Predicate<Status> condition) {

@@ -49,8 +49,7 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
             registerGauge(
                     "recovery.point.groups",
                     "Groups with scheduled recovery points that this node leads, by the condition of those points",
-                    sample -> sample.countGroups(group -> group.recoveryPoints() != null
-                            && group.recoveryPoints().condition() == condition),
+                    sample -> sample.countGroupsByPointCondition(condition),
                     "condition",
                     formatLabel(condition));
         }

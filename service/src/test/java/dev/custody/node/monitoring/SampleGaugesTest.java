@@ -10,6 +10,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.NodeId;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryPointStatus;
 import dev.custody.model.RequestRates;
 import dev.custody.model.WriteRestriction;
 import io.micrometer.core.instrument.Gauge;
@@ -93,11 +94,24 @@ final class SampleGaugesTest {
         assertThat(readGauge("custody.rpo.breached.groups", status)).isOne();
     }
 
+    @ParameterizedTest
+    @CsvSource({"THINNED, thinned, 1", "OK, ok, 0"})
+    void countsADeletedGroupOnlyWhileItsPointsAreThinned(
+            RecoveryPointStatus.Condition condition, String label, double expectedCount) {
+        var points = new RecoveryPointStatus(5, null, null, 0, condition);
+        Status status =
+                createStatus(Protection.PROTECTED, null, null, CustodyState.RELEASED, null, null, 0, true, points);
+
+        assertThat(registerGauge("custody.recovery.point.groups", () -> status, "condition", label)
+                        .value())
+                .isEqualTo(expectedCount);
+    }
+
     private static double readGauge(String name, Status status) {
         return registerGauge(name, () -> status).value();
     }
 
-    private static Gauge registerGauge(String name, Supplier<Status> status) {
+    private static Gauge registerGauge(String name, Supplier<Status> status, String... tags) {
         var registry = new SimpleMeterRegistry();
         new SampleGauges(
                         registry,
@@ -108,7 +122,7 @@ final class SampleGaugesTest {
                                 List.of(),
                                 List.of(status.get())))
                 .registerGroupGauges();
-        return registry.get(name).gauge();
+        return registry.get(name).tags(tags).gauge();
     }
 
     private static Status createStatus(
@@ -129,6 +143,20 @@ final class SampleGaugesTest {
             UUID forkSnapshot,
             PeerStatus peer,
             long divergedBytes) {
+        return createStatus(
+                protection, ageSeconds, branchAgeSeconds, state, forkSnapshot, peer, divergedBytes, false, null);
+    }
+
+    private static Status createStatus(
+            Protection protection,
+            Double ageSeconds,
+            Double branchAgeSeconds,
+            CustodyState state,
+            UUID forkSnapshot,
+            PeerStatus peer,
+            long divergedBytes,
+            boolean isDeleted,
+            RecoveryPointStatus points) {
         return new Status(
                 "orders",
                 List.of(),
@@ -155,14 +183,14 @@ final class SampleGaugesTest {
                 ClientEntries.NONE,
                 0,
                 0,
-                false,
+                isDeleted,
                 null,
                 null,
                 1,
                 new PeerBranchStatus(branchAgeSeconds, 0, 4096, 0, null),
                 0,
                 0,
-                null,
+                points,
                 RequestRates.NONE,
                 List.of());
     }
