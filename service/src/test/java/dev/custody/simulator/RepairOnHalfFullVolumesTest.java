@@ -157,9 +157,12 @@ final class RepairOnHalfFullVolumesTest {
 
         pair.scheduler.runFor(Duration.ofMinutes(3));
 
-        assertThat(pair.north.region().listNodes()).allMatch(node -> StoredBlocks.containsBlock(node, block));
-        new ModelDisk(pair.north, PairFixture.GROUP_NAME, null, disk.copyContent())
-                .checkRange(DISK_BYTES / 2, BLOCK_BYTES);
+        assertThat(followers).allMatch(node -> StoredBlocks.containsBlock(node, block));
+        assertThat(pair.north
+                        .awaitReply(PairFixture.GROUP_NAME, new GroupRequest.ListRepairs())
+                        .repairs())
+                .extracting(RepairProgress::mayHoldLostBlock)
+                .containsExactly(true, true);
     }
 
     private byte[] copyBlock(int offset) {

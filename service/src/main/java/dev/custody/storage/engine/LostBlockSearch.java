@@ -21,12 +21,11 @@ import dev.custody.storage.layer.MergeScan;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Searches the replica that an import will replace for the blocks that one chunk has lost, because it may have their only intact
- * copies. Equal CRC32C values do not prove equal versions, so each substitution needs further evidence.
+ * copies. Only the tracked changes prove a version: the sender's checksums may be those of an earlier one, after a lost write.
  */
 final class LostBlockSearch {
     private enum Outcome {
@@ -122,13 +121,10 @@ final class LostBlockSearch {
         if (content == null) {
             return Outcome.ABSENT;
         }
-        if (!hasSameVersion && block.secondChecksum() != BaseEntry.NO_SECOND_CHECKSUM) {
-            if (!BaseEntry.matchesSecondChecksum(ByteBuffer.wrap(content), 0, block.secondChecksum())) {
-                return Outcome.ABSENT;
-            }
-        } else if (!hasSameVersion && countDifferentBytes(content, target) != 1) {
-            // Two versions with one CRC32C differ in several bytes, and damage does not undo all of those but one.
-            return Outcome.UNDECIDED;
+        if (!hasSameVersion) {
+            return BaseEntry.matchesSecondChecksum(ByteBuffer.wrap(content), 0, block.secondChecksum())
+                    ? Outcome.UNDECIDED
+                    : Outcome.ABSENT;
         }
         target.put(0, content);
         return Outcome.SUBSTITUTED;
@@ -146,11 +142,5 @@ final class LostBlockSearch {
         byte[] content = context.readBytes(stored.fileName(), stored.position(), BLOCK_BYTES)
                 .array();
         return stored.matchesBlock(0, content, 0) ? content : null;
-    }
-
-    private static long countDifferentBytes(byte[] content, ByteBuffer damagedContent) {
-        return IntStream.range(0, BLOCK_BYTES)
-                .filter(offset -> content[offset] != damagedContent.get(offset))
-                .count();
     }
 }

@@ -19,6 +19,7 @@ import dev.custody.storage.ReplicaExport;
 import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.SpaceLedger;
 import dev.custody.storage.StorageOptions;
+import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.layer.Mapping;
 import dev.custody.storage.layer.MergeScan;
@@ -55,22 +56,21 @@ class LostBlockSearchTest {
         }
     }
 
-    @Test
-    void substitutesBlockWithEqualSecondChecksum() {
-        damageSource(ROOT, SECTOR_BYTES);
+    /** The source's disk has lost the write of the checksums, so they are those of the target's version. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neverSubstitutesVersionOfStaleChecksums(boolean isIncremental) {
+        target.retainLayers(HEAD);
+        source.retainLayers(HEAD);
+        source.finishBackgroundWork();
+        source.getGroup().getChanges().pinAppliedIndex();
+        String fileName = source.getOnlyFile(FileKind.BASE_CHECKSUMS);
+        ByteBuffer staleChecksums = sourceVolume.readFile(fileName);
+        source.write(HEAD, createBlock(3));
+        source.finishBackgroundWork();
+        sourceVolume.write(fileName, 0, staleChecksums);
 
-        assertThat(tryInstallImage(false)).isTrue();
-
-        assertThat(target.read(ROOT, 0, 1).getBytes()).isEqualTo(createBlock(1).getBytes());
-    }
-
-    @Test
-    void substitutesBlockThatDiffersFromDamagedOneInOneByte() {
-        damageSource(HEAD, 1);
-
-        assertThat(tryInstallImage(false)).isTrue();
-
-        assertThat(target.read(HEAD, 0, 1).getBytes()).isEqualTo(createBlock(2).getBytes());
+        assertThat(tryInstallImage(isIncremental)).isFalse();
     }
 
     @Test
@@ -95,9 +95,9 @@ class LostBlockSearchTest {
         Mapping.Data stored = locateBlock(target, targetVolume, ROOT);
         targetVolume.breakSector(stored.fileName(), stored.position());
 
-        assertThat(tryInstallImage(false)).isFalse();
+        assertThat(tryInstallImage(true)).isFalse();
         targetVolume.mendSectors();
-        assertThat(tryInstallImage(false)).isTrue();
+        assertThat(tryInstallImage(true)).isTrue();
 
         assertThat(target.read(ROOT, 0, 1).getBytes()).isEqualTo(createBlock(1).getBytes());
     }
