@@ -7,3 +7,13 @@
 - **Rejected.** Using the peer's entries, which need no new message. Those of a killed node look open, so the clear after an ordinary outage would be refused.
 - **Test.** `StaleClientsTest.clearIsRefusedWhileAFencedClientIsConnectedInThePeer`, seen to fail without the fix.
 - **Cost.** Such a clear takes one more round trip, or 4 s if the link is up and the peer is silent. While both sides keep their guests on `GROUP/DISK`, it needs `--force`.
+
+## What an attack on this fix found
+
+A model tester found three more within 20 minutes. Each has a case in `StaleClientsTest` that was seen to fail.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `clear_after_stand_down_admits_client` | The peer listed only connections to its present content, and a standby has none | It lists all with an entry. The check also covers inherited writers that were replaced |
+| `standby_clear_unfences_client_in_active_region` | A fence ended with the peer's entry, although its client had meanwhile connected here | It stays while this region has an entry of that host, and then needs a clear here |
+| `rightful_client_blocks_standby_clear`, whose refusal was a regression | The clients that a takeover had made stale stayed so after that side stood down | They end once it follows the peer |

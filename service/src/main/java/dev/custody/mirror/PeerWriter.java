@@ -13,6 +13,10 @@ public record PeerWriter(
         @Wire(1) @Stored("diskName") String diskName,
         @Wire(2) @Stored("identity") String identity,
         @Wire(3) @Stored("isReplaced") boolean isReplaced) {
+    public String getHost() {
+        return identity.split(" ", 2)[0];
+    }
+
     public boolean isSameClient(PeerWriter other) {
         return diskName.equals(other.diskName) && identity.equals(other.identity);
     }

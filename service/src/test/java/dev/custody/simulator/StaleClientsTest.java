@@ -578,6 +578,73 @@ final class StaleClientsTest {
         completeJob(south, JobAction.CLEAR_ATTACHMENTS, JobTarget.NONE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clearIsRefusedWhileAFencedClientIsConnectedInTheStandby(boolean isReplaced) {
+        ClientConnection client = attachMirroredClient();
+        if (isReplaced) {
+            completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+            assertThat(new ClientConnection(south, 1, "192.0.2.2", "@2").writeByte(0))
+                    .isNull();
+        } else {
+            pair.cutLink();
+            assertThat(client.writeByte(0)).isNull();
+            south.forceTakeover(GROUP_NAME);
+            pair.link.healPartitions();
+            pair.scheduler.runFor(Duration.ofSeconds(10));
+            completeJob(north, JobAction.RESYNC, JobTarget.NONE);
+        }
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(south.runJob(GROUP_NAME, JobAction.CLEAR_ATTACHMENTS, false, JobTarget.NONE)
+                        .reason())
+                .isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+    }
+
+    @Test
+    void survivorsClientIsNotStaleOnTheSideThatStoodDown() {
+        attachMirroredClient();
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        completeJob(north, JobAction.TAKEOVER, JobTarget.NONE);
+        completeJob(south, JobAction.RESYNC, JobTarget.NONE);
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(south.awaitStatus(GROUP_NAME).clientEntries().stale()).isNull();
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clearInTheStandbyDoesNotAdmitAClientThatHasMovedToTheActiveRegion(boolean isReplaced) {
+        Site active = isReplaced ? south : north;
+        if (isReplaced) {
+            attachMirroredClient().closeSocket();
+            completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+            assertThat(new ClientConnection(south, 1, "192.0.2.2", "@2").writeByte(0))
+                    .isNull();
+        } else {
+            splitWithClients("192.0.2.2", true);
+        }
+        var moved = new ClientConnection(active, 0, "192.0.2.1", "");
+        assertThat(moved.writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+
+        (isReplaced ? north : south).clearAttachments(GROUP_NAME);
+        moved.closeSocket();
+        pair.scheduler.runFor(Duration.ofSeconds(40));
+
+        var reconnected = new ClientConnection(active, 0, "192.0.2.1", "");
+        assertThat(reconnected.writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+        reconnected.closeSocket();
+        active.clearAttachments(GROUP_NAME);
+        assertThat(new ClientConnection(active, 0, "192.0.2.1", "").writeByte(0))
+                .isNull();
+    }
+
     @Test
     void splitStopsNoClientWithEpoch() {
         splitWithClients("192.0.2.2", true);

@@ -19,6 +19,7 @@ import dev.custody.model.RefusalReason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,12 @@ record ClearAttachmentsAction(
     private List<String> listAdmittedPeerHosts() {
         GroupState state = context.getProposed();
         PeerHosts hosts = state.getExternalClients().getPeerHosts();
-        return state.getUnguardedWriters().hasStalePeerClients() ? hosts.all() : hosts.fenced();
+        List<String> refusedHosts = state.getUnguardedWriters().hasStalePeerClients() ? hosts.all() : hosts.fenced();
+        return state.getCustody().current().isStandby()
+                ? refusedHosts
+                : Stream.concat(refusedHosts.stream(), state.getExternalClients().listReplacedPeerHosts().stream())
+                        .distinct()
+                        .toList();
     }
 
     private @Nullable Refusal checkStoppedInPeer(List<String> connectedHosts) {

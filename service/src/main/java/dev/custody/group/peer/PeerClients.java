@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -115,7 +116,12 @@ final class PeerClients {
                     .formatted(
                             String.join(", ", report.unguardedWriters()),
                             context.getRegions().peerRegion());
-            if (!Objects.equals(description, writers.findReportedPeerClients())) {
+            // A stand-down has abandoned the content under which those clients were stale.
+            if (writers.hasStalePeerClients()) {
+                context.propose(new GroupCommand.RecordPeerClients(null));
+            }
+            if (!Objects.equals(
+                    description, context.getProposed().getUnguardedWriters().findReportedPeerClients())) {
                 context.propose(new GroupCommand.RecordPeerClients(description));
             }
         }
@@ -138,7 +144,8 @@ final class PeerClients {
                         && !report.record().custody().isStandby()
                 ? report.diskWriters()
                 : known.stream()
-                        .filter(writer -> report.diskWriters().stream().anyMatch(writer::isSameClient))
+                        .filter(writer -> report.diskWriters().stream().anyMatch(writer::isSameClient)
+                                || listArrivedHosts().contains(writer.getHost()))
                         .toList();
         if (!writers.equals(known)) {
             context.propose(new GroupCommand.RecordPeerWriters(writers));
@@ -187,16 +194,22 @@ final class PeerClients {
                         && hasOtherContent.test(host)
                         && !known.hasOtherContent(host))
                 .toList();
-        logPeerHosts(known.applyReport(
-                report.clientHosts(), hasOtherContent.and(host -> !sharedHosts.contains(host)), List.of()));
+        List<String> hosts = Stream.concat(
+                        report.clientHosts().stream(), known.fenced().stream().filter(listArrivedHosts()::contains))
+                .distinct()
+                .sorted()
+                .toList();
+        logPeerHosts(known.applyReport(hosts, hasOtherContent.and(host -> !sharedHosts.contains(host)), List.of()));
         if (!sharedHosts.isEmpty() && !isQueryRunning) {
             decideSharedHosts(sharedHosts);
         }
     }
 
+    /** An entry outlasts a connection that ended with its node, so only the gateways know which of the present entries are open. */
     private void decideSharedHosts(List<String> sharedHosts) {
+        List<Long> connectionIds = context.getProposed().listCurrentConnectionIds();
         isQueryRunning = true;
-        findConnectedHosts(connectedHosts -> {
+        findConnectedHosts(connectionIds::contains, connectedHosts -> {
             isQueryRunning = false;
             PeerHosts known = context.getProposed().getExternalClients().getPeerHosts();
             logPeerHosts(known.applyReport(
@@ -204,9 +217,8 @@ final class PeerClients {
         });
     }
 
-    /** An entry outlasts a connection that ended with its node, so only the gateways know which of the present entries are open. */
-    void findConnectedHosts(Consumer<List<String>> callback) {
-        List<Long> connectionIds = context.getProposed().listCurrentConnectionIds();
+    /** Finds the hosts of the open connections to {@code GROUP/DISK} whose IDs satisfy {@code isCounted}. */
+    void findConnectedHosts(LongPredicate isCounted, Consumer<List<String>> callback) {
         queries.startQuery(context.getGroupName(), attachments -> {
             if (context.isStopped()) {
                 return;
@@ -214,12 +226,20 @@ final class PeerClients {
             UnguardedWriters writers = context.getProposed().getUnguardedWriters();
             callback.accept(attachments.entries().stream()
                     .map(entry -> entry.client().connectionId())
-                    .filter(id -> id != null && connectionIds.contains(id) && writers.containsNetworkWriter(id))
+                    .filter(id -> id != null && isCounted.test(id) && writers.containsNetworkWriter(id))
                     .map(writers::getDescription)
                     .flatMap(UnguardedWriter::parseHost)
                     .distinct()
                     .toList());
         });
+    }
+
+    /** A fenced client that has come here must stay fenced when the peer's entry ends, because the peer cannot see that it still runs. */
+    private List<String> listArrivedHosts() {
+        GroupState state = context.getProposed();
+        return state.getCustody().current().isStandby()
+                ? List.of()
+                : state.getUnguardedWriters().listClientHosts(Long.MIN_VALUE);
     }
 
     private void logPeerHosts(PeerHosts hosts) {

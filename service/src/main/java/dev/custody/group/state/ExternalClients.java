@@ -127,6 +127,16 @@ public final class ExternalClients {
                 && streamFencedHosts().anyMatch(client::hasHost);
     }
 
+    /** Lists the hosts of the inherited writers that another client has replaced. */
+    public List<String> listReplacedPeerHosts() {
+        return peerWriters.stream()
+                .filter(peerWriter -> replacedWriters.stream()
+                        .anyMatch(writer -> writer.connectionId() == PEER_CONNECTION_ID
+                                && writer.identity().equals(peerWriter.identity())))
+                .map(PeerWriter::getHost)
+                .toList();
+    }
+
     private Stream<String> streamFencedHosts() {
         return Stream.concat(peerHosts.fenced().stream(), lostPeerHosts.stream())
                 .distinct();
