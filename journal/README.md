@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, every option with its numbers, and the wrong guesses. An entry describes the code of
 its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/) has one entry for each bug, named after its effect.
 
-[Testing the fixes of 0.5.0](testing-0.5.0.md) has the testers' loads, the fixes' cost and the untried leads.
+[Testing the fixes of 0.5.0](testing-0.5.0.md) has the testers' loads, the fixes' cost and the untried leads. [`leads-0.5.0/`](leads-0.5.0/) has the result of each lead.
 
 ## Custody, the recovery point and jobs
 

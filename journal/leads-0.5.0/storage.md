@@ -19,7 +19,7 @@ A model examined these. The fixes ran in unit and simulator tests only, not on r
 | A purge after `group verify` frees nothing for 60 s | Open, with no new attempt: [purge-after-verify](../bugs/purge-after-verify.md), `ReplicaVerificationTest` |
 | `LogComparison` confirms the end of a forgotten group's log although it has a gap | True by reading, not run and not fixed. A suspected row of the known issues |
 | After `group rebuild` of two nodes, the source fails, and a marked replica is copied as intact | True by reading, not run and not fixed. A suspected row of the known issues |
-| Retained log in bulk files refuses a resync | True by reading, not run and not fixed. A suspected row of the known issues |
+| Retained log in bulk files refuses a resync | Fixed: [retained-bulk-files-refuse-resync](../bugs/retained-bulk-files-refuse-resync.md) |
 | One failed `ftruncate` or `pwritev` halts a node | True by reading, and not changed. The halt loses nothing |
 | `CreditPool.grantWaiters` is quadratic in waiting small reads | True by reading, and not changed. It costs CPU time, at most one pass in each task of the loop. Not measured |
 | A standby accepts state beyond its heap limit | Bounded earlier, except during a cut: [state-limit-ignores-followers](../bugs/state-limit-ignores-followers.md). Not run again |

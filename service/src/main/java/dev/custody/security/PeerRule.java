@@ -33,7 +33,7 @@ interface PeerRule {
             if (!grants.nodeRegions().contains(region)) {
                 // The witness passes a request's region, which may be no valid name.
                 throw new CertificateException(
-                        "the certificate has the grants %s, expected the URI name urn:custody:node:%s"
+                        "the certificate has the grants %s, expected the URI name [urn:custody:node:%s]"
                                 .formatted(grants.listUris(), region));
             }
         };
