@@ -66,6 +66,40 @@ These were written after their fix, and never seen to fail: `RepeatedRequestsTes
 
 One expected-to-fail test had failed in its set-up, and so showed nothing. Run such a test once without its annotation, and read where it fails.
 
+## Tests of 4345bb40
+
+Three new testers found 18 bugs: 8 losses, 3 escapes from the RPO, and 7 lesser ones. All came from directed cases. Five of the losses were gaps in the fences across regions.
+
+| Load | Size | Result |
+|---|---|---|
+| Checked histories on 3 + 3 and 5 + 5 nodes, and with a witness | 29.7 minutes under faults, 132,222 writes, 140 stand-downs, 16 automatic takeovers | No lost write or wrong read. The main checker detected its 37 planted violations. One run had no final verification, and in another the load's own overlapping connections fenced two of six groups |
+| Managed processes and a QEMU guest with TLS | About 30 random operations, with 8 splits and 2 rotations of the CA | No violation |
+| Bulk backup commands and applies under faults, each repeated | 14 rounds | No violation. The seed drew no `copy` |
+| A rolling upgrade from 0.4.0, with 13 cuts | 355 applies, 114 restores, 78 resyncs, 2,409 comparisons of backups | No difference |
+| Commands of either release on mixed nodes, with a witness | About 255 commands and 10,500 writes | No lost write. The longest stall was 1.7 s |
+| Thinning over 65 stepped hours | 42 points | All 33 that the rules spare remained, byte-exact |
+| Another rolling upgrade | 2,725 writes, 2,931 checks of backups | No violation. Two `hold` writers stalled for 15 s, on a busy machine |
+
+Four attackers of the next fixes found 13 more, of which 6 were regressions. The worst [spread an outdated block](bugs/image-replaces-only-intact-block.md), because a fix took equal checksums for proof of a version.
+Not attacked: the fixes of these finds. Only read: the fixes of hooks, start order, thinning, read errors other than that one, hung disks, old ZooKeeper media and single sign-on.
+
+### The scripts of earlier releases' bugs
+
+Of 124 scripts, 114 held on 4345bb40. Two need an earlier launcher and were not run, and `planned_stop_needs_every_machine` is superseded by the rule that a restarted group waits for all its members.
+Seven failed in their set-up. Their adapted copies hold, and a model that had not written them found each as strict:
+
+| Scripts | Change |
+|---|---|
+| `recopied_backup_halts_node`, `empty_selects_unique_backup`, `selector_misses_backups_in_reseed`, `second_split_keeps_first_branch` | The client sends `DISC` before it closes |
+| `stale_guest_writes_after_failback`, `stale_client_after_manual_failback` | South's rightful write uses `g/d@2` |
+| `erasure_counted_as_divergence` | It sends the disk's size as a string |
+
+The 124 include the four comparison scripts that write through nbdfuse. They held unchanged, but only while they move to the other side within the fence's 3 s.
+
+### The history checker's planted bugs
+
+Ten of the 50 were run, once each, at a load average of 50 to 180. Eight were caught. `stale-branch-adopted` and `restore-ignores-attached-clients` were missed, and the cause was not examined.
+
 ## The cost of the fixes
 
 `custody bench write --repeat 1 --runtime 5s --warm-up 10s`, on an otherwise idle machine with 32 cores, alternating ce79656e and f6c7bc0c. The figures are requests per second.
@@ -79,31 +113,14 @@ One expected-to-fail test had failed in its set-up, and so showed nothing. Run s
 
 All ranges overlap, and the runs are too short to show a cost below about 10% for reads, or a factor of two for writes. Forwarded reads may be 8% slower. A resync was not measured.
 
-## Leads that nobody has run
+## Leads
 
-- A transient read error at a start may discard ZooKeeper's database (`MemberDirectory.loadHistory`). A failed `DurableSnapLog.append` does not reach the fatal handler.
-- An unreadable record stops the witness from starting, and a full disk halts it when it stores a revocation.
-- A stand-down under `on_isolation: hold` holds a guest's flush until the guest is killed.
-- `--remove-disks` just after a migration's declaration may leave it pending. While the host's node restarts, it fences the server without waiting.
-- A failover that fails omits the killed servers from its message.
-- A `--purge` that a stand-down abandons, and one blocked copy of a point that blocks the others.
-- A group whose every log record is unreadable at a start is absent on that node, and no later start looks for it.
-- `group recover --lost A,B --accept-data-loss` can leave A's kept copy.
-- The renewal of NBD keys, priority 1 for any team, a restore in place without the check of dependencies, and rereading `ca_file`.
-- Retained log in bulk files may still refuse a resync. A cancelled incremental copy paces the next rebuild on ample volumes, and a paced 32 MiB write delays later commands.
-- `CreditPool.grantWaiters` is quadratic in waiting small reads. `LogReplay` may end a gap that hid a replica's state record.
-- A resync's estimate of freed space ignores readers' claims. A takeover's result does not name an incomplete disk that it removed.
-- Both manifests unreadable at a start on all replicas (seen once): `status` does not name the renamed shards, and `group recover` says that no copy remains.
-- Two rolled-back followers and a flipped bit on the primary: the group stayed down and `status` named no damage (seen once). `LogComparison.findWinner` may then pass over the primary.
-- `LogComparison` confirms the end of a forgotten group's log although it has a gap. A loss that was recorded while the peers received images keeps their refusals.
-- A forward step of the wall clock inflated lag and age (seen). A paced rebuild delayed a write of 32 MiB by 33 s, and `backup create` by 36 s (seen once).
-- A managed migration failed four times with "a connection that is newer than the target's has written" after its source's node had restarted.
-- `node stop-servers` may name a migration's target as killed. A guest that is paused through its monitor during a transfer is resumed.
-- A full standby with one failed node may log `cut`. A `from:` copy can fill the standby. An apply that removes the daily entry and lowers another shortens the daily points.
-- A repeated `witness reset` or `group recover` is replayed although the witness has restarted again or the first result was partial. A disk removal's polling can get `request_id_conflict` beside a large apply.
-- With the peer frozen or without a quorum, a restore with `--region` and `--request-id` took 22 to 33 s, against 3 s with 0.4.0's command.
-- The comparisons omit `PRAGMA user_version`, and changes beyond the end of a file system that is smaller than its partition.
-- `PeerHosts` loses its fences when a replaced peer reports no hosts. A restore's result does not name the hosts that it fences. After a second wipe, a process record holds only the first CA.
-- An exported `TMOUT` may end a hook. `PointSpace.estimateRecentBytes` counts up to 8 days under a weekly schedule.
-- With a witness, one node that loses it during a cut holds its groups, and a region whose disks all hang is never taken over. Both stand in the manual, and have no test.
-- Not tried at all: racks, drains onto full volumes, thinning of points older than a day, and bulk backup jobs and delayed applies under faults.
+[`leads-0.5.0/`](leads-0.5.0/) has the result of each earlier lead. Nobody has run these, unless a table there says so:
+
+- A planned failover may lose the fences of instance numbers and of removed disks, for a client without `@EPOCH`. A resync within 3 s of a change of primary may fence no host.
+- One reconnecting client may be fenced as its own rival after two path faults within 30 s (`WriterRegistration.findRival`).
+- A disk that is hot-plugged with a new instance number may cancel a pending handover. An old group whose dependency was deleted may start a minute late.
+- A repeated `hold` may undo a later `unhold --region`.
+- Two manual points had no second copy for 2 minutes on nearly full volumes, while their condition was `ok` (seen once).
+- A replica that refuses an image is told to overwrite the block, which cannot help while a point retains it.
+- Not tried at all: racks, drains onto full volumes, bulk copies under faults, an upgrade with TLS or of the witness, and the console's fixes in a browser.
