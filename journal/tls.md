@@ -72,4 +72,4 @@ measured at a load average of 52 to 65 on 32 cores. CPU is that of the gateway's
 
 A connection between nodes kept one AES-GCM key for its life, and RFC 8446 advises a new one within 2^24.5 full records, which a 10 Gb/s connection sends in 5 minutes.
 Netty's BoringSSL binding has no call for a key update, and ChaCha20, which has no such limit, would give up the processor's AES instructions. So a node closes a connection after sending 350 GiB, and it is
-dialed again. With the limit lowered to 200 MB, 840 MB of serial writes had no error, and three of 3,200 took over 0.12 s, the longest 0.25 s (one run, on a shared machine). NBD connections have no limit, because not every client reconnects.
+dialed again. With the limit lowered to 200 MB, 840 MB of serial writes had no error, and three of 3,200 took over 0.12 s, the longest 0.25 s (one run, on a shared machine). NBD connections have no limit, because not every client reconnects, and [the JDK's key updates disconnect GnuTLS clients](bugs/nbd-key-is-never-renewed.md).

@@ -14,24 +14,27 @@
 | A restore whose copy does not fit says `unknown_backup` | Fixed: [restore-without-space-says-unknown-backup](../bugs/restore-without-space-says-unknown-backup.md) |
 | `stored_bytes` is 0 for a silent region; the breach gauge omits `no_common_snapshot` | Fixed earlier: [unknown-figures-reported-as-zero](../bugs/unknown-figures-reported-as-zero.md) |
 | `job cancel` of an ordered failover waits 5 minutes for a dependant | Fixed earlier for a dependency that has begun: [refused-dependency-kept-dependant-down](../bugs/refused-dependency-kept-dependant-down.md). Not examined for a queued one |
-| A dry run against a clone's shard limits; a deposed leader's job list behind a partition | Not examined |
+| A dry run against a clone's shard limits | Open: `SharedStateBudgetTest`, [small-groups-fill-state-budget](../bugs/small-groups-fill-state-budget.md) |
+| A deposed leader's job list behind a partition | Fixed, with a test that deposes no leader: [lists-confirmed-by-deposed-leader](../bugs/lists-confirmed-by-deposed-leader.md) |
+| `backup delete` says "not found" while the group has no primary | Fixed: [backup-of-silent-group-not-found](../bugs/backup-of-silent-group-not-found.md) |
 | A request without `X-Change-Count` that the network delays | Open, and no fix exists while the header is optional: `ChangeRequestsTest`, [delayed-request-without-count](../bugs/delayed-request-without-count.md) |
 | The regions show different changes for a point after a split | Open: `PointChangeTest`, [point-change-differs-after-split](../bugs/point-change-differs-after-split.md) |
 | A disk removal's polling gets `request_id_conflict` beside a large apply | Open: `RepeatedRequestsTest`, [large-apply-refuses-removal-poll](../bugs/large-apply-refuses-removal-poll.md) |
 | A repeated `witness reset` or `group recover` is replayed after a later restart or a partial result | Refuted by reading: a repeat gets the first result by design, and the command warns of it |
 | A restore with `--region` and `--request-id` is slow beside a frozen peer | Confirmed by reading, without a test, and unchanged. Up to four checks each wait for the peer, and each refuses a repeat or an unseen takeover if the peer answers |
-| NBD's TLS key is never renewed | Confirmed by reading, without a test, and a suspected row. Netty's BoringSSL binding has no key update. The JDK's engine has one for TLS 1.3, and was not tried: a client that mishandles it would lose its disk |
+| NBD's TLS key is never renewed | Open, after a failed attempt with the JDK's engine: `KeyUsageLimitTest`, [nbd-key-is-never-renewed](../bugs/nbd-key-is-never-renewed.md) |
 | Any team's token can set priority 1 | Refuted as a broken promise, by reading: the manual says that teams share priorities, and they order only unprotected groups' deltas and copies, so no protected group's RPO depends on them |
 | A limited token's restore in place brings back `start_after` without a check | Fixed earlier, because a restore keeps the present policy: [restore-shortens-retention](../bugs/restore-shortens-retention.md) |
-| `backup restore --as-group` keeps its backup's `start_after`, which could close a cycle | Not examined |
+| `backup restore --as-group` keeps its backup's `start_after`, which could close a cycle | Fixed: [restore-as-group-closes-cycle](../bugs/restore-as-group-closes-cycle.md) |
+| That list can name another team's group | Confirmed by test, and intended: a limited token may keep such a dependency. The manual now says so |
 | A limited token's `rebuild` supersedes maintenance | Fixed: [rebuild-supersedes-maintenance](../bugs/rebuild-supersedes-maintenance.md) |
 | `request_id_conflict` tells of another team's job | Fixed earlier: [request-id-blocks-other-team](../bugs/request-id-blocks-other-team.md) |
 | The audit trail omits a selector's key `parameters` | Fixed: [audit-omits-selector-named-parameters](../bugs/audit-omits-selector-named-parameters.md) |
 | Parameters' values are in audit events | Fixed earlier: [parameters-in-audit-events](../bugs/parameters-in-audit-events.md) |
-| A refused apply's audit event has no reason | Confirmed by reading, and unchanged: its outcome `refused` is right |
+| A refused apply's audit event has no reason | Fixed: [refused-apply-audited-without-reason](../bugs/refused-apply-audited-without-reason.md) |
 | A request stays `started` if its node fails, and `region recover` can be missing | Confirmed by reading, and unchanged. The manual says so. The request's event precedes any effect, no other node knows its outcome, and a group's own events come from its log. A recovery runs without the quorum that stores events |
 | One token floods the audit trail | Bounded earlier: [one-token-erases-audit-trail](../bugs/one-token-erases-audit-trail.md). The row stays. A full trail of fixed size must refuse a new actor's changes, which could block a takeover, or take space from a larger actor |
-| One token creates many small groups | Not examined. The row stays, and the manual says that teams share that room |
+| One token creates many small groups | Open: `SharedStateBudgetTest`, [small-groups-fill-state-budget](../bugs/small-groups-fill-state-budget.md) |
 | Exports have mode 0644 | Fixed: [exports-readable-by-all](../bugs/exports-readable-by-all.md) |
 | Tokens with unknown keys use up the key source's rate limit | Fixed: [unknown-keys-delay-rotated-key](../bugs/unknown-keys-delay-rotated-key.md) |
 | The discovery document and `ca_file` are read once | Fixed: [provider-settings-read-once](../bugs/provider-settings-read-once.md) |

@@ -1,6 +1,6 @@
 const JOB_ACTIONS = ['submit_job', 'cancel_job', 'set_job_priority'];
 /** An apply is no job. */
-export const APPLY_ACTIONS = ['create', 'change_spec'];
+export const APPLY_ACTIONS = ['create', 'change_spec', 'apply_groups'];
 const OMITTED_TOP_LEVEL_KEYS = ['request_id', 'attempt'];
 
 /** For these flags, false is the same as an absent field. */

@@ -118,6 +118,29 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
                 .toList();
     }
 
+    /**
+     * Returns the {@code start_after} of the backup that {@code target} restores, or none if that is unknown. For a time, it is
+     * that of the last recovery point until then.
+     */
+    List<String> listRestoredDependencies(List<GroupFinder.FoundGroup> groups, JobTarget target) {
+        String backupId = target.backupId();
+        BackupSelection selection;
+        Predicate<BackupView> isCandidate;
+        if (backupId != null) {
+            selection = BackupSelection.selectIds(List.of(Names.removeForkSuffix(backupId)));
+            isCandidate = selection::matchesBackup;
+        } else {
+            // This cause makes the groups list their scheduled points too.
+            selection = new BackupSelection(Set.of(), null, Map.of(), false, Backup.Cause.SCHEDULE, null);
+            long timeMillis = requireNonNull(target.at()).timeMillis();
+            isCandidate = backup -> backup.cause().isRecoveryPoint() && backup.sealTimeMillis() <= timeMillis;
+        }
+        return listBackups(groups, selection, isCandidate, GroupCalls.QUERY_TIMEOUT).backups().stream()
+                .max(Comparator.comparingLong(BackupView::sealTimeMillis))
+                .map(backup -> backup.spec().startAfter())
+                .orElse(List.of());
+    }
+
     /** A selector applies to each backup, whose group may not be the one that has its name now. */
     static GroupSelection omitSelector(GroupSelection groups) {
         GroupFinder.checkSelection(groups);

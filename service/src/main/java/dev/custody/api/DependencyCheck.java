@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.ApiError;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Checks the {@code start_after} lists of a group file against the groups that the region has, in either role. */
+/** Checks the {@code start_after} lists of a group file or a backup against the groups that the region has, in either role. */
 record DependencyCheck(Region region, GroupCalls calls) {
     /**
      * @param checkedNames the groups of {@code fileGraph} that this region creates or holds
@@ -59,13 +60,60 @@ record DependencyCheck(Region region, GroupCalls calls) {
         }
     }
 
+    /**
+     * Refuses to create {@code newGroupName} with {@code startAfter}, the list of a backup, if that closes a cycle.
+     * A group that does not answer ends its chain, so that it blocks no restore.
+     */
+    void checkRestoredGroup(String newGroupName, List<String> startAfter) {
+        Set<String> visitedNames = new HashSet<>(Set.of(newGroupName));
+        Collection<String> names = startAfter;
+        while (!names.isEmpty()) {
+            Map<String, List<String>> dependencies = readAvailableDependencies(
+                    names.stream().filter(visitedNames::add).toList());
+            for (var entry : dependencies.entrySet()) {
+                // The name of an existing group is refused by its primary.
+                if (entry.getValue().contains(newGroupName)
+                        && readAvailableDependencies(List.of(newGroupName)).isEmpty()) {
+                    throw new ApiException(
+                            ApiError.Code.REFUSED,
+                            "the backup's start_after would form a cycle, because %s starts after \"%s\"; restore it under another name, or first remove that dependency with `custody group apply`"
+                                    .formatted(
+                                            isVisible(entry.getKey())
+                                                    ? "group \"%s\"".formatted(entry.getKey())
+                                                    : "a group that the token does not allow",
+                                            newGroupName));
+                }
+            }
+            names = dependencies.values().stream().flatMap(List::stream).toList();
+        }
+    }
+
+    /** Omits unknown and deleted groups, and those that do not answer. */
+    private Map<String, List<String>> readAvailableDependencies(Collection<String> names) {
+        Map<String, List<String>> dependencies = new HashMap<>();
+        List<String> placedNames =
+                names.stream().filter(name -> region.findPlacement(name) != null).toList();
+        for (GroupFinder.FoundGroup group : readGroups(placedNames, GroupCalls.QUERY_TIMEOUT)) {
+            if (group.status() != null && !group.isAbsent()) {
+                dependencies.put(group.getName(), group.requireStatus().startAfter());
+            }
+        }
+        return dependencies;
+    }
+
+    private List<GroupFinder.FoundGroup> readGroups(Collection<String> names, Duration timeout) {
+        Map<String, GroupReply.Status> statuses = CallerScope.readAllGroups(
+                () -> calls.callGroups(names, _ -> new GroupRequest.GetQuickStatus(), timeout));
+        return names.stream()
+                .map(name -> new GroupFinder.FoundGroup(requireNonNull(region.findPlacement(name)), statuses.get(name)))
+                .toList();
+    }
+
     /** Omits deleted groups. */
     private Map<String, List<String>> readDependencies(Collection<String> names) {
-        Map<String, GroupReply.Status> statuses = CallerScope.readAllGroups(
-                () -> calls.callGroups(names, _ -> new GroupRequest.GetQuickStatus(), GroupCalls.COMMAND_TIMEOUT));
         Map<String, List<String>> dependencies = new HashMap<>();
-        for (String name : names) {
-            var group = new GroupFinder.FoundGroup(requireNonNull(region.findPlacement(name)), statuses.get(name));
+        for (GroupFinder.FoundGroup group : readGroups(names, GroupCalls.COMMAND_TIMEOUT)) {
+            String name = group.getName();
             if (!group.isAbsent() && group.status() == null && !isVisible(name)) {
                 throw new ApiException(
                         ApiError.Code.UNAVAILABLE,

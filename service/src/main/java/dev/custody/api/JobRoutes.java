@@ -231,6 +231,11 @@ final class JobRoutes {
         List<PlanRow> plan = request.plan();
         if (plan == null) {
             var groups = finder.selectForAction(request.action(), request.target(), requireNonNull(request.groups()));
+            String newGroupName = request.target().newGroup();
+            if (newGroupName != null) {
+                new DependencyCheck(region, calls)
+                        .checkRestoredGroup(newGroupName, backups.listRestoredDependencies(groups, request.target()));
+            }
             return JobOrder.arrangeGroups(
                     request.action(),
                     applyClientView(request, describeGroups(request.action(), groups.stream(), Map.of())));

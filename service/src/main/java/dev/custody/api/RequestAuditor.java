@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import dev.custody.model.RefusalReason;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -76,6 +77,35 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
                 call.isRepeated()
                         ? AuditEvent.REPEATED
                         : classifyResponse(context.attribute(Route.RESPONSE_ATTRIBUTE)));
+        if (context.attribute(Route.RESPONSE_ATTRIBUTE) instanceof ApplyResult apply) {
+            recordRejections(event, apply);
+        }
+    }
+
+    /** No group logs an apply that it rejects, so the reasons are recorded here. */
+    private void recordRejections(AuditEvent request, ApplyResult apply) {
+        List<AuditEvent> events = apply.results().stream()
+                .filter(result ->
+                        result.change() == ApplyResult.Change.REFUSED || result.change() == ApplyResult.Change.FAILED)
+                .map(result -> new AuditEvent(
+                        UUID.randomUUID().toString(),
+                        System.currentTimeMillis(),
+                        request.actor(),
+                        request.action(),
+                        request.requestId(),
+                        result.group(),
+                        result.change().name().toLowerCase(Locale.ROOT),
+                        describeRejection(result)))
+                .toList();
+        if (!events.isEmpty()) {
+            trail.submitEvents(events, () -> {});
+        }
+    }
+
+    private static String describeRejection(ApplyResult.GroupChange result) {
+        RefusalReason reason = result.reason();
+        String prefix = reason == null ? "" : reason.name().toLowerCase(Locale.ROOT) + ": ";
+        return AuditEvent.formatDetail(prefix + result.message(), MAX_DETAIL_LENGTH);
     }
 
     /** {@code suppliedId} is null if the client has given the request no ID. A job's ID does not identify a request about that job. */

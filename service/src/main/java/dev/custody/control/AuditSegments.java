@@ -62,7 +62,7 @@ record AuditSegments(CuratorFramework curator) {
     /** Includes what other nodes have appended. */
     List<Segment> listNewestFirst() {
         return callStore(() -> {
-            curator.getZookeeperClient().getZooKeeper().sync("/");
+            QuorumBarrier.awaitCommittedWrites(curator);
             try {
                 return curator.getChildren().forPath(ROOT_PATH).stream()
                         .map(Segment::parseName)

@@ -1,5 +1,7 @@
 package dev.custody.api;
 
+import dev.custody.api.model.ApplyResult;
+import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -48,8 +50,26 @@ class AuditRoutesTest {
         api.post("/v1/jobs", RELEASE.formatted(false), JobView.class);
 
         assertThat(api.get("/v1/audit", AuditPage.class).events())
-                .extracting(AuditEvent::outcome)
-                .containsExactly("accepted", "refused", "done");
+                .extracting(AuditEvent::outcome, AuditEvent::group)
+                .containsExactly(
+                        tuple("accepted", null), tuple("refused", "orders"), tuple("refused", null), tuple("done", null));
+    }
+
+    @Test
+    void recordsWhyAnApplyRefusedAGroup() {
+        api.applyGroups("", ApiFixture.formatGroup("orders", "north", "2GiB"));
+        String smallerGroup = ApiFixture.formatGroup("orders", "north", "1GiB");
+        api.applyGroups("?dry_run=true", smallerGroup);
+
+        ApplyResult.GroupChange refusal = api.applyGroups("", smallerGroup, ApiFixture.formatGroup("shop", "north", "1GiB"))
+                .results()
+                .getFirst();
+
+        String expectedDetail = refusal.reason().name().toLowerCase(Locale.ROOT) + ": " + refusal.message();
+        assertThat(api.auditTrail.events)
+                .filteredOn(event -> event.group() != null)
+                .extracting(AuditEvent::actor, AuditEvent::group, AuditEvent::outcome, AuditEvent::detail)
+                .containsExactly(tuple("alice", "orders", "refused", expectedDetail));
     }
 
     @Test

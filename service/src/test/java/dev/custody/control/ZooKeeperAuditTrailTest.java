@@ -85,6 +85,19 @@ class ZooKeeperAuditTrailTest {
         assertThat(stored).succeedsWithin(TIMEOUT);
     }
 
+    /** A deposed leader answers a sync, but cannot commit a transaction. */
+    @Test
+    void confirmsEventListWithQuorum() throws Exception {
+        int queryCount = 50;
+        long startZxid = curator.setData().forPath("/").getMzxid();
+
+        for (int index = 0; index < queryCount; index++) {
+            assertThat(listAllEvents(_ -> true, 10)).isEmpty();
+        }
+
+        assertThat(curator.setData().forPath("/").getMzxid()).isGreaterThan(startZxid + queryCount);
+    }
+
     @Test
     void recordsOutcomeAfterAnOutage() throws IOException {
         AuditEvent event = createEvents(1).getFirst();

@@ -1,5 +1,12 @@
 package dev.custody.security;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import java.time.Instant;
+import java.time.Duration;
+import java.nio.file.Path;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -17,5 +24,44 @@ class KeyUsageLimitTest {
         channel.runPendingTasks();
 
         assertThat(channel.isOpen()).isFalse();
+    }
+
+    /** An NBD connection must not be closed, so its limit needs a key update. */
+    @Test
+    // @ExpectedToFail(value = "the BoringSSL binding has no key update", withExceptions = AssertionError.class)
+    void updatesKeyAtTheLimitAndKeepsTheConnection(@TempDir Path directory) throws IOException {
+        var credentials = new CredentialDirectory(directory);
+        credentials.createCredentials(
+                List.of(new CredentialRequest.Node("north", "n1", List.of("127.0.0.1"))),
+                Instant.now().plus(Duration.ofDays(1)));
+        Path nodeDirectory = credentials.getNodeDirectory("north", "n1");
+        var contexts = ChannelTls.Contexts.buildContexts(
+                CertifiedKey.readFiles(nodeDirectory, CertifiedKey.Kind.SERVER),
+                new PeerTrustManager(
+                        SslContexts.createChainValidator(SslContexts.readAuthorities(nodeDirectory)),
+                        PeerRule.requireNodeOf(() -> "north")));
+        var tls = new ChannelTls("nbd_port", 10, () -> contexts);
+        var server = new EmbeddedChannel();
+        var client = new EmbeddedChannel();
+        tls.secureAcceptedChannel(server);
+        tls.secureDialedChannel(client);
+        while (!client.outboundMessages().isEmpty()) {
+            forwardRecords(client, server);
+            forwardRecords(server, client);
+        }
+
+        for (int index = 0; index < 2 && server.isOpen(); index++) {
+            server.writeOutbound(Unpooled.wrappedBuffer(new byte[10]));
+            forwardRecords(server, client);
+        }
+
+        assertThat(client.inboundMessages()).hasSize(2);
+    }
+
+    private static void forwardRecords(EmbeddedChannel source, EmbeddedChannel target) {
+        while (!source.outboundMessages().isEmpty()) {
+            Object records = source.readOutbound();
+            target.writeInbound(records);
+        }
     }
 }

@@ -92,7 +92,7 @@ final class BackupDeleteCommand extends BulkBackupCommand {
         reportGaps(jobs);
         checkRegionsAnswered(jobs);
         List<String> backupIds = listBackupIds(jobs);
-        selectionOptions.checkMatches(backupIds, jobs);
+        selectionOptions.checkMatches(backupIds, describeMissingBackups(jobs));
         checkRepeat(regions, order, jobs);
         BackupSelection matches = BackupSelection.selectIds(backupIds);
         BackupListing copies = BackupListing.queryBackups(regions, matches.selectGroups(), matches, output);

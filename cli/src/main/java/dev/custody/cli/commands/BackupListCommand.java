@@ -93,10 +93,7 @@ final class BackupListCommand extends ClusterCommand {
             namesWithoutBackup.remove(backup.group());
         }
         if (!missingIds.isEmpty() && groups.selector().isEmpty()) {
-            throw listing.source()
-                    .createNotFoundError(
-                            ApiError.Code.UNKNOWN_BACKUP,
-                            "backup " + NameLists.abbreviateNames(List.copyOf(missingIds)));
+            throw listing.describeMissingBackups().createErrorForIds(missingIds);
         }
         if (!namesWithoutBackup.isEmpty()) {
             regions.selectGroups(GroupSelection.selectNames(List.copyOf(namesWithoutBackup)));

@@ -1,5 +1,6 @@
 package dev.custody.cli.commands;
 
+import java.util.stream.Collectors;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.BackupView;
@@ -65,6 +66,11 @@ record BackupListing(List<BackupView> backups, RegionResponses<BackupList> sourc
         source.responses().forEach((regionName, list) -> groupNames.put(regionName, list.unavailableGroups()));
         groupNames.values().removeIf(List::isEmpty);
         return groupNames;
+    }
+
+    MissingBackups describeMissingBackups() {
+        return new MissingBackups(
+                source, listUnavailableGroups().values().stream().flatMap(List::stream).collect(Collectors.toSet()));
     }
 
     boolean isComplete() {

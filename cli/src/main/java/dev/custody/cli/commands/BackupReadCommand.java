@@ -65,7 +65,7 @@ abstract class BackupReadCommand extends ClusterCommand {
         selectionOptions.reportDisputedGroups(
                 cluster.restrictToAnsweredRegions(listing.source()), this::reportIncomplete);
         selectionOptions.checkMatches(
-                listing.backups().stream().map(BackupView::id).toList(), listing.source());
+                listing.backups().stream().map(BackupView::id).toList(), listing.describeMissingBackups());
         return listing;
     }
 
@@ -86,7 +86,7 @@ abstract class BackupReadCommand extends ClusterCommand {
             output.printWarning("recovery points have no fork, and are not compared: "
                     + NameLists.abbreviateNames(List.copyOf(skippedIds)));
         }
-        selectionOptions.checkMatches(copiesById.keySet(), listing.source());
+        selectionOptions.checkMatches(copiesById.keySet(), listing.describeMissingBackups());
         return List.copyOf(copiesById.values());
     }
 

@@ -52,16 +52,15 @@ final class BackupSelectionOptions {
     }
 
     /** Throws for an empty match and, unless other criteria may have excluded it, for an ID that was not found. */
-    void checkMatches(Collection<String> foundIds, RegionResponses<?> source) {
+    void checkMatches(Collection<String> foundIds, MissingBackups missingBackups) {
         BackupSelection selection = requireSelection();
         Set<String> missingIds = new TreeSet<>(selection.ids());
         foundIds.forEach(missingIds::remove);
         if (!missingIds.isEmpty() && !selection.hasFilter()) {
-            throw source.createNotFoundError(
-                    ApiError.Code.UNKNOWN_BACKUP, "backup " + NameLists.abbreviateNames(List.copyOf(missingIds)));
+            throw missingBackups.createErrorForIds(missingIds);
         }
         if (foundIds.isEmpty()) {
-            throw source.createNotFoundError(ApiError.Code.EMPTY_SELECTION, "a backup that matches the selection was");
+            throw missingBackups.createErrorForEmptyMatch();
         }
     }
 

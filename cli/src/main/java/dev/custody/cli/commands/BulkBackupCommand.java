@@ -1,5 +1,6 @@
 package dev.custody.cli.commands;
 
+import java.util.stream.Collectors;
 import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.client.ClusterClient;
@@ -32,7 +33,7 @@ abstract class BulkBackupCommand extends BackupJobCommand {
             reportGaps(previews);
             ClusterClient answeredRegions = regions.restrictToAnsweredRegions(previews);
             selectionOptions.reportDisputedGroups(answeredRegions, this::reportIncomplete);
-            selectionOptions.checkMatches(listBackupIds(previews), previews);
+            selectionOptions.checkMatches(listBackupIds(previews), describeMissingBackups(previews));
             checkRepeat(regions, order, previews);
             JobRunner.Order confirmedOrder = order.withBackups(confirmSelection(selection, listBackupIds(previews)));
             return runAndReport(answeredRegions.listRegions(), confirmedOrder, getDeadline(), FollowUp.NONE);
@@ -54,7 +55,7 @@ abstract class BulkBackupCommand extends BackupJobCommand {
     final void reportGaps(RegionResponses<JobView> previews) {
         reportFailures(previews)
                 .responses()
-                .forEach((regionName, job) -> reportUnavailableGroups(regionName, job.results()));
+                .forEach((regionName, job) -> GroupTable.reportUnavailableGroups(output, regionName, listUnavailableGroups(job)));
     }
 
     final RegionResponses<JobView> previewJobs(ClusterClient regions, JobRunner.Order order) {
@@ -71,13 +72,18 @@ abstract class BulkBackupCommand extends BackupJobCommand {
                 .toList();
     }
 
-    private void reportUnavailableGroups(String regionName, List<JobView.Result> rows) {
-        List<String> groupNames = rows.stream()
+    static MissingBackups describeMissingBackups(RegionResponses<JobView> previews) {
+        return new MissingBackups(
+                previews,
+                previews.responses().values().stream()
+                        .flatMap(job -> listUnavailableGroups(job).stream())
+                        .collect(Collectors.toSet()));
+    }
+
+    private static List<String> listUnavailableGroups(JobView preview) {
+        return preview.results().stream()
                 .filter(row -> row.backupId() == null)
                 .map(JobView.Result::group)
                 .toList();
-        if (!groupNames.isEmpty()) {
-            GroupTable.reportUnavailableGroups(output, regionName, groupNames);
-        }
     }
 }

@@ -124,6 +124,41 @@ class BackupChangeCommandsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "delete --yes " + BACKUP_ID,
+                "delete --yes --created-by incident",
+                "hold " + BACKUP_ID,
+                "unhold --yes --created-by incident",
+                "copy --to north --created-by incident",
+                "verify --created-by incident",
+                "list " + BACKUP_ID
+            })
+    void doesNotDenyBackupOfSilentGroup(String arguments) {
+        answerJobs(cluster.north);
+        answerJobs(cluster.south, new JobView.Result("orders", Outcome.FAILED, null, null, 0L, "silent"));
+        cluster.north.setHandler("/v1/backups/query", _ -> new BackupList("north", List.of(), List.of()));
+        cluster.south.setHandler("/v1/backups/query", _ -> new BackupList("south", List.of(), List.of("orders")));
+
+        FakeCluster.Result result = cluster.runCommand("backup " + arguments);
+
+        assertThat(result.stderr()).doesNotContain("not found").contains("no primary answered for orders");
+        assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
+        assertThat(listSubmissions()).isEmpty();
+    }
+
+    @Test
+    void deniesBackupOfGroupThatAnswersBesideSilentGroup() {
+        answerJobs(cluster.north);
+        answerJobs(cluster.south, new JobView.Result("other", Outcome.FAILED, null, null, 0L, "silent"));
+
+        FakeCluster.Result result = cluster.runCommand("backup delete --yes other.e1-00000001 " + BACKUP_ID);
+
+        assertThat(result.stderr()).contains("backup %s not found".formatted(BACKUP_ID));
+        assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {BACKUP_ID, "--created-by incident"})
     void deletesNothingWhileRegionIsSilent(String selection) {
         cluster.south.crashNode();

@@ -155,7 +155,7 @@ public final class ZooKeeperJobStore implements JobStore {
     @Override
     public List<String> listNewestJobs(int limit) {
         return callZooKeeper(() -> {
-            syncWithLeader();
+            QuorumBarrier.awaitCommittedWrites(curator);
             IndexRange range = IndexRange.deriveRange(curator.checkExists().forPath(INDEX_PATH));
             List<String> requestIds = new ArrayList<>();
             for (int offset = range.entryCount() - 1; offset >= 0 && requestIds.size() < limit; offset--) {

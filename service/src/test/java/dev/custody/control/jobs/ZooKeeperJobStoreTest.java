@@ -71,6 +71,17 @@ class ZooKeeperJobStoreTest {
         assertThat(new ZooKeeperJobStore(curator).findJob("large").definition()).isEqualTo(definition);
     }
 
+    /** A deposed leader answers a sync, but cannot commit a transaction. */
+    @Test
+    void confirmsJobListWithQuorum() {
+        store.createJob(createDefinition("first", 1));
+        long startZxid = server.getZxid();
+
+        assertThat(store.listNewestJobs(10)).containsExactly("first");
+
+        assertThat(server.getZxid()).isGreaterThan(startZxid);
+    }
+
     @Test
     void keepsFirstDefinitionAndListsNewestFirst() {
         List.of("b", "a:1", "c").forEach(requestId -> store.createJob(createDefinition(requestId, 1)));
