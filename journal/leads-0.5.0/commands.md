@@ -42,3 +42,7 @@
 | An invalid region name halts the witness | Fixed: [invalid-region-name-halts-witness](../bugs/invalid-region-name-halts-witness.md) |
 | A viewer that polls a point's changes keeps it from expiring | Confirmed by reading, without a test, and unchanged: each request renews a lease of 10 s, as any reader's does |
 | No revocation of one certificate; phishing of device codes | Not examined. The manual states the first |
+| A second retried resync yields to a later takeover | Fixed: [second-retry-yields-to-later-takeover](../bugs/second-retry-yields-to-later-takeover.md) |
+| `report rpo` drops a recreated group's record during an upgrade | Fixed: [rpo-report-drops-record-during-upgrade](../bugs/rpo-report-drops-record-during-upgrade.md) |
+| A repeated hold extends its lock, or selects other backups | Fixed: [repeated-hold-extends-lock](../bugs/repeated-hold-extends-lock.md) |
+| A repeated unhold is refused needlessly | Fixed for a locked copy. Kept, for safety, while the first change has not crossed the link: [repeated-hold-extends-lock](../bugs/repeated-hold-extends-lock.md) |

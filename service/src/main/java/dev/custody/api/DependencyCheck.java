@@ -1,6 +1,5 @@
 package dev.custody.api;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.ApiError;
@@ -8,6 +7,7 @@ import dev.custody.control.Region;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.DependencyGraph;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,8 +91,9 @@ record DependencyCheck(Region region, GroupCalls calls) {
     /** Omits unknown and deleted groups, and those that do not answer. */
     private Map<String, List<String>> readAvailableDependencies(Collection<String> names) {
         Map<String, List<String>> dependencies = new HashMap<>();
-        List<String> placedNames =
-                names.stream().filter(name -> region.findPlacement(name) != null).toList();
+        List<String> placedNames = names.stream()
+                .filter(name -> region.findPlacement(name) != null)
+                .toList();
         for (GroupFinder.FoundGroup group : readGroups(placedNames, GroupCalls.QUERY_TIMEOUT)) {
             if (group.status() != null && !group.isAbsent()) {
                 dependencies.put(group.getName(), group.requireStatus().startAfter());

@@ -1,6 +1,5 @@
 package dev.custody.api;
 
-import dev.custody.model.RefusalReason;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import dev.custody.control.ChangeRequestCounter;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.HandoverStatus;
 import dev.custody.model.Names;
+import dev.custody.model.RefusalReason;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import java.util.List;

@@ -1,15 +1,15 @@
 package dev.custody.api;
 
-import dev.custody.api.model.ApplyResult;
-import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.AuditPage;
 import dev.custody.api.model.JobView;
 import dev.custody.model.AuditEvent;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -52,7 +52,10 @@ class AuditRoutesTest {
         assertThat(api.get("/v1/audit", AuditPage.class).events())
                 .extracting(AuditEvent::outcome, AuditEvent::group)
                 .containsExactly(
-                        tuple("accepted", null), tuple("refused", "orders"), tuple("refused", null), tuple("done", null));
+                        tuple("accepted", null),
+                        tuple("refused", "orders"),
+                        tuple("refused", null),
+                        tuple("done", null));
     }
 
     @Test
@@ -61,7 +64,8 @@ class AuditRoutesTest {
         String smallerGroup = ApiFixture.formatGroup("orders", "north", "1GiB");
         api.applyGroups("?dry_run=true", smallerGroup);
 
-        ApplyResult.GroupChange refusal = api.applyGroups("", smallerGroup, ApiFixture.formatGroup("shop", "north", "1GiB"))
+        ApplyResult.GroupChange refusal = api.applyGroups(
+                        "", smallerGroup, ApiFixture.formatGroup("shop", "north", "1GiB"))
                 .results()
                 .getFirst();
 

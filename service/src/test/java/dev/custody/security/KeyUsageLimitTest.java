@@ -1,17 +1,18 @@
 package dev.custody.security;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import java.time.Instant;
-import java.time.Duration;
-import java.nio.file.Path;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyUsageLimitTest {
     @Test
@@ -28,7 +29,7 @@ class KeyUsageLimitTest {
 
     /** An NBD connection must not be closed, so its limit needs a key update. */
     @Test
-    // @ExpectedToFail(value = "the BoringSSL binding has no key update", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "the BoringSSL binding has no key update", withExceptions = AssertionError.class)
     void updatesKeyAtTheLimitAndKeepsTheConnection(@TempDir Path directory) throws IOException {
         var credentials = new CredentialDirectory(directory);
         credentials.createCredentials(
@@ -50,12 +51,19 @@ class KeyUsageLimitTest {
             forwardRecords(server, client);
         }
 
-        for (int index = 0; index < 2 && server.isOpen(); index++) {
-            server.writeOutbound(Unpooled.wrappedBuffer(new byte[10]));
-            forwardRecords(server, client);
-        }
+        sendBytes(server, client, 9);
+        Objects.requireNonNull(client.readInbound(), "no message arrived below the limit");
+
+        sendBytes(server, client, 1);
+        sendBytes(server, client, 1);
 
         assertThat(client.inboundMessages()).hasSize(2);
+    }
+
+    private static void sendBytes(EmbeddedChannel source, EmbeddedChannel target, int byteCount) {
+        source.pipeline().writeAndFlush(Unpooled.wrappedBuffer(new byte[byteCount]));
+        source.runPendingTasks();
+        forwardRecords(source, target);
     }
 
     private static void forwardRecords(EmbeddedChannel source, EmbeddedChannel target) {

@@ -90,7 +90,7 @@ class OutdatedRequestTest {
                 "resync", 1, status.term(), status.epoch(), status.requestRecordCount(), "ann", false);
 
         CommandResult result = pair.north
-                .awaitReply(GROUP_NAME, new GroupRequest.StandDown(attempt, null, false, null, seenEpoch, 0))
+                .awaitReply(GROUP_NAME, new GroupRequest.StandDown(attempt, null, false, null, seenEpoch, 0, 0))
                 .result();
 
         assertThat(result.reason()).isEqualTo(expectedReason);

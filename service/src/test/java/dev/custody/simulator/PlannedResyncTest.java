@@ -92,6 +92,7 @@ final class PlannedResyncTest {
                 false,
                 new PlannedCustody(SOUTH, NORTH, "plan:takeover"),
                 null,
+                0,
                 0);
         return pair.south.awaitReply(GROUP_NAME, request).result();
     }

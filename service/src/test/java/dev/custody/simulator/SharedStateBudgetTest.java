@@ -1,8 +1,5 @@
 package dev.custody.simulator;
 
-import java.util.function.Consumer;
-import java.util.Objects;
-import java.util.LinkedHashMap;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,8 +12,11 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -66,7 +66,8 @@ final class SharedStateBudgetTest {
     @Test
     @ExpectedToFail(value = "a group without a placement has no shard to ask", withExceptions = AssertionError.class)
     void predictsRefusalOfCloneOnFullShard() {
-        String backupId = completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId();
+        String backupId =
+                completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId();
         createGroupsUntilRefused(_ -> {});
         var target = new JobTarget(backupId, "recovered", false);
         var status = north.awaitStatus(GROUP_NAME);
@@ -94,8 +95,9 @@ final class SharedStateBudgetTest {
     }
 
     private JobTarget createPoint(String groupName) {
-        return JobTarget.selectBackup(Objects.requireNonNull(
-                north.runJob(groupName, JobAction.CREATE_BACKUP, false, JobTarget.NONE).backupId()));
+        return JobTarget.selectBackup(
+                Objects.requireNonNull(north.runJob(groupName, JobAction.CREATE_BACKUP, false, JobTarget.NONE)
+                        .backupId()));
     }
 
     /** Each restore in place leaves a backup. */

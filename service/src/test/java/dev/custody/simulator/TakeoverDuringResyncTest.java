@@ -17,6 +17,8 @@ import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +63,28 @@ final class TakeoverDuringResyncTest {
                 pair.north, BackupFixture.startJob(pair.north, JobAction.RESYNC, JobTarget.NONE));
 
         assertThat(result.outcome()).as("%s", result).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void retriedResyncDoesNotYieldToLaterTakeoverThatAnotherRetryHasSeen() {
+        pair.cutLink();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        List<JobDefinition> resyncs = new ArrayList<>();
+        for (int index = 0; index < 2; index++) {
+            pair.runJob(pair.north, JobAction.RESYNC);
+            resyncs.add(pair.north.operator().listJobs().getLast().definition());
+        }
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.north, GroupReply.Status::splitBrainRisk);
+
+        for (JobDefinition resync : resyncs) {
+            new JobSubmitter(pair.north.region().getJobStore())
+                    .submitJob(resync.requestId(), resync.parameters(), 2, () -> resync);
+
+            CommandResult result = BackupFixture.awaitResult(pair.north, resync.requestId());
+            assertThat(result.reason()).as("%s", result).isEqualTo(RefusalReason.EPOCH_CHANGED);
+        }
     }
 
     private void checkRetryIsRefused(int laterRequestCount) {

@@ -3,7 +3,6 @@ package dev.custody.cli.commands;
 import static dev.custody.cli.commands.Formats.formatBytes;
 import static dev.custody.cli.commands.Formats.formatCount;
 
-import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupSelection;
@@ -11,7 +10,6 @@ import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MergedGroup;
-import dev.custody.model.NameLists;
 import dev.custody.model.Names;
 import java.time.Instant;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.custody.cli.commands;
 
-import java.util.stream.Collectors;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.BackupView;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Each stored copy of the backups that match a query, by group and then oldest first. */
@@ -70,7 +70,8 @@ record BackupListing(List<BackupView> backups, RegionResponses<BackupList> sourc
 
     MissingBackups describeMissingBackups() {
         return new MissingBackups(
-                source, listUnavailableGroups().values().stream().flatMap(List::stream).collect(Collectors.toSet()));
+                source,
+                listUnavailableGroups().values().stream().flatMap(List::stream).collect(Collectors.toSet()));
     }
 
     boolean isComplete() {

@@ -1,6 +1,5 @@
 package dev.custody.cli.commands;
 
-import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupSelection;
@@ -8,7 +7,6 @@ import dev.custody.api.model.GroupView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ClusterClient;
-import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.NameLists;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,6 +1,5 @@
 package dev.custody.cli.commands;
 
-import java.util.stream.Collectors;
 import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.client.ClusterClient;
@@ -11,6 +10,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 
 /** A command that runs one job on any number of backups. */
@@ -55,7 +55,8 @@ abstract class BulkBackupCommand extends BackupJobCommand {
     final void reportGaps(RegionResponses<JobView> previews) {
         reportFailures(previews)
                 .responses()
-                .forEach((regionName, job) -> GroupTable.reportUnavailableGroups(output, regionName, listUnavailableGroups(job)));
+                .forEach((regionName, job) ->
+                        GroupTable.reportUnavailableGroups(output, regionName, listUnavailableGroups(job)));
     }
 
     final RegionResponses<JobView> previewJobs(ClusterClient regions, JobRunner.Order order) {
@@ -80,8 +81,8 @@ abstract class BulkBackupCommand extends BackupJobCommand {
                         .collect(Collectors.toSet()));
     }
 
-    private static List<String> listUnavailableGroups(JobView preview) {
-        return preview.results().stream()
+    static List<String> listUnavailableGroups(JobView job) {
+        return job.results().stream()
                 .filter(row -> row.backupId() == null)
                 .map(JobView.Result::group)
                 .toList();

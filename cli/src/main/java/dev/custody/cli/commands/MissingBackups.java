@@ -18,7 +18,8 @@ import java.util.Set;
 record MissingBackups(RegionResponses<?> source, Set<String> unavailableGroupNames) {
     RuntimeException createErrorForIds(Collection<String> missingIds) {
         List<String> absentIds = missingIds.stream()
-                .filter(id -> unavailableGroupNames.stream().noneMatch(name -> name.equals(Names.findGroupOfBackup(id))))
+                .filter(id ->
+                        unavailableGroupNames.stream().noneMatch(name -> name.equals(Names.findGroupOfBackup(id))))
                 .toList();
         return absentIds.isEmpty()
                 ? createUnknownError("backup " + NameLists.abbreviateNames(List.copyOf(missingIds)))

@@ -17,6 +17,7 @@ import dev.custody.model.AuditEvent;
 import dev.custody.model.JobAction;
 import dev.custody.model.NameLists;
 import dev.custody.model.Outcome;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -78,7 +79,7 @@ final class MovedRequestCheck {
 
     /**
      * A region that missed the first attempt of a job on backups selects them anew, and its change reaches both copies. That is refused if
-     * it would include a later backup, or could undo a later hold or unhold.
+     * it would include a later backup or one that the first attempt did not select, extend a lock, or could undo a later hold or unhold.
      *
      * @param previews each region's dry run of {@code order}
      */
@@ -100,8 +101,21 @@ final class MovedRequestCheck {
             return;
         }
         Set<String> doneIds = listBackupIds(job, row -> row.outcome() == Outcome.DONE);
+        if (order.target().holdSeconds() != null && !Collections.disjoint(newIds, doneIds)) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    "refused (request_id_conflict): request %s has run only in %s, and repeating it in %s would extend its hold, so nothing was changed. That hold reaches the copies across the link. Next, to hold the selected backups from now: use a new request ID"
+                            .formatted(order.requestId(), job.region(), newRegion.getRegionName()));
+        }
+        Set<String> selectedIds = listBackupIds(job, _ -> true);
+        Set<String> silentGroupNames = Set.copyOf(BulkBackupCommand.listUnavailableGroups(job));
         Predicate<BackupView> isLater = copy -> copy.sealTimeMillis() > job.submitTimeMillis()
-                || (order.action() == JobAction.UNHOLD_BACKUP && copy.held())
+                || (copy.isOriginal()
+                        && copy.storedIn().equals(job.region())
+                        && !selectedIds.contains(copy.id())
+                        && !silentGroupNames.contains(copy.group()))
+                // The primary refuses to unhold a locked copy.
+                || (order.action() == JobAction.UNHOLD_BACKUP && copy.held() && copy.heldUntilMillis() == null)
                 || (order.action() == JobAction.HOLD_BACKUP
                         && !copy.held()
                         && copy.storedIn().equals(job.region())
@@ -116,7 +130,7 @@ final class MovedRequestCheck {
         if (!laterIds.isEmpty()) {
             throw new CommandException(
                     ExitCode.REFUSED,
-                    "refused (request_id_conflict): request %s has run only in %s, and backup %s may have been made, held or unheld since, so nothing was changed. Next, to make the change now: use a new request ID"
+                    "refused (request_id_conflict): request %s has run only in %s, and backup %s may have been made, relabelled, held or unheld since, so nothing was changed. Next, to make the change now: use a new request ID"
                             .formatted(order.requestId(), job.region(), NameLists.abbreviateNames(laterIds)));
         }
     }

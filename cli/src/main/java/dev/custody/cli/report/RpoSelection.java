@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,18 @@ public final class RpoSelection {
     public static List<Incarnation> selectIncarnations(
             GroupSelection selection, boolean hasSelectedGroup, List<RpoHistoryList.Entry> entries) {
         var records = new RpoSelection(selection);
+        long latestIncarnation = entries.stream()
+                .mapToLong(RpoHistoryList.Entry::incarnation)
+                .max()
+                .orElse(0);
         for (RpoHistoryList.Entry entry : entries) {
-            records.addHistory(entry.incarnation(), records.matchesLabels(entry.labels()), entry.history());
+            // Release 0.4.0 reports no incarnation, so its record counts for the name's latest group.
+            boolean lacksIncarnation =
+                    entry.incarnation() == 0 && entry.history().findLatestIncarnation() == null;
+            records.addHistory(
+                    lacksIncarnation ? latestIncarnation : entry.incarnation(),
+                    records.matchesLabels(entry.labels()),
+                    entry.history());
             for (RpoHistoryList.FormerGroup former : entry.formerGroups()) {
                 // Forgotten labels match, so that no breach is omitted.
                 boolean isMatch = former.labels() == null ? !selection.split() : records.matchesLabels(former.labels());
@@ -52,7 +63,7 @@ public final class RpoSelection {
     }
 
     private boolean matchesLabels(@Nullable Map<String, String> labels) {
-        return labels != null && selection.matchesGroup(false, labels);
+        return selection.matchesGroup(false, Objects.requireNonNullElse(labels, Map.of()));
     }
 
     private void addHistory(long incarnation, boolean isMatch, RpoHistory history) {

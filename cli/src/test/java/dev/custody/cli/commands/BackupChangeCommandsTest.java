@@ -105,6 +105,39 @@ class BackupChangeCommandsTest {
         assertThat(result.exitCode() == ExitCode.REFUSED).as(result.stderr()).isEqualTo(isRefused);
     }
 
+    /** South missed the first attempt, whose only row is given. North has made the backup, and both copies are locked. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # command,                           rowGroup, hasBackupId, isRefused
+            hold --until 30d,                    orders,   true,        true
+            hold --until 2999-01-01,             orders,   true,        false
+            hold --until 2999-01-01,             other,    true,        true
+            hold --until 30d,                    orders,   false,       false
+            unhold,                              orders,   true,        false
+            """)
+    void repeatInRegionWithoutTheJobExtendsNoLockAndSelectsNothingNew(
+            String command, String rowGroup, boolean hasBackupId, boolean isRefused) {
+        for (FakeNode node : List.of(cluster.north, cluster.south)) {
+            ObjectNode copy = Json.MAPPER.valueToTree(
+                    ApiSamples.createBackup(BACKUP_ID, node == cluster.north ? "north" : "south"));
+            copy.put("held", true).put("held_until_millis", Long.MAX_VALUE);
+            storeCopy(node, Json.MAPPER.convertValue(copy, BackupView.class));
+        }
+        JobView.Result row = hasBackupId
+                ? createRow(BACKUP_ID.replace("orders", rowGroup), null)
+                : new JobView.Result(rowGroup, Outcome.FAILED, null, null, 0L, "silent");
+        JobAction action = command.equals("unhold") ? JobAction.UNHOLD_BACKUP : JobAction.HOLD_BACKUP;
+        ObjectNode firstJob = Json.MAPPER.valueToTree(ApiSamples.createJob("north", action, null, Map.of(), row));
+        cluster.north.setHandler("/v1/jobs/repeat", _ -> firstJob.put("submit_time_millis", 1));
+        cluster.south.setHandler("/v1/jobs/repeat", _ -> new ApiError(ApiError.Code.UNKNOWN_JOB, "absent"));
+
+        FakeCluster.Result result =
+                cluster.runCommand("backup %s --created-by incident --yes --request-id repeat".formatted(command));
+
+        assertThat(listSubmissions()).as(result.stderr()).hasSize(isRefused ? 0 : 2);
+        assertThat(result.exitCode() == ExitCode.REFUSED).as(result.stderr()).isEqualTo(isRefused);
+    }
+
     @Test
     void deletesOnlyBackupsWhoseCopiesAllAnswered() {
         answerJobs(cluster.north, createRow(BACKUP_ID, null), createRow(OTHER_ID, null));

@@ -4,6 +4,8 @@ import static dev.custody.cli.ApiSamples.createView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.custody.api.model.Json;
 import dev.custody.api.model.RpoHistoryList;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
@@ -101,6 +103,35 @@ class ChangedRpoReportTest {
                                 row.required("breach_count"))));
 
         assertThat(String.join(", ", rows)).isEqualTo(expectedRows);
+    }
+
+    /** North runs release 0.4.0, which reports no incarnation and no labels. South knows of the name's deletion at epoch 3. */
+    @ParameterizedTest
+    @CsvSource({"orders, false", "--all, false", "--all, true"})
+    void keepsTheRecordOfARegionThatIsNotUpgraded(String selection, boolean isDeleted) throws IOException {
+        RpoHistory breaches = createBreaches(1);
+        ObjectNode northEntry =
+                Json.MAPPER.valueToTree(new RpoHistoryList.Entry("orders", 5_000L, breaches, 0, null, List.of()));
+        northEntry.withArray("/history/recorded").forEach(period -> ((ObjectNode) period).putNull("incarnation"));
+        var northEntries = List.of(Json.MAPPER.convertValue(northEntry, RpoHistoryList.Entry.class));
+        var southEntries = isDeleted
+                ? List.<RpoHistoryList.Entry>of()
+                : List.of(new RpoHistoryList.Entry("orders", 5_000L, RpoHistory.EMPTY, 3, Map.of(), List.of()));
+        cluster.setGroups(
+                isDeleted
+                        ? List.of()
+                        : List.of(createView("orders", CustodyState.ACTIVE, 4, Protection.PROTECTED, 0.0)),
+                List.of());
+        cluster.north.setHandler("/v1/reports/rpo", _ -> new RpoHistoryList("north", 0, northEntries, List.of()));
+        cluster.south.setHandler("/v1/reports/rpo", _ -> new RpoHistoryList("south", 0, southEntries, List.of()));
+
+        FakeCluster.Result result = cluster.runCommand("report rpo %s --since 2020-01-01 --json".formatted(selection));
+
+        assertThat(result.exitCode()).as(result.stderr()).isZero();
+        assertThat(result.parseJson().required("groups")).singleElement().satisfies(row -> {
+            assertThat(row.required("deleted").asBoolean()).isEqualTo(isDeleted);
+            assertThat(row.required("breach_count").asInt()).isEqualTo(1);
+        });
     }
 
     private static RpoHistory createBreaches(int breachCount) {

@@ -160,7 +160,8 @@ public record Job(
                         action == JobAction.RESEED,
                         submitted.planned(),
                         submitted.peerEpoch(),
-                        definition.submitTimeMillis());
+                        definition.submitTimeMillis(),
+                        submitted.requestRecordCount());
             default ->
                 new GroupRequest.Change(
                         current, action, resolveTarget(groupIndex), force, submitted.confirmedMessage());

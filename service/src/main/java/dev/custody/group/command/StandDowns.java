@@ -228,7 +228,7 @@ final class StandDowns {
                 seenTakeover = new SeenTakeover(
                         peerTakeoverId, context.getProposed().getRequests().getRecordCount());
             }
-            return seenTakeover.requestRecordCount() < request.attempt().requestRecordCount();
+            return seenTakeover.requestRecordCount() < request.submitRecordCount();
         }
 
         /** A job that was submitted during a cut has recorded no custody of the peer. Each age comes from one region's clocks. */

@@ -207,6 +207,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
      *
      * @param reseed uses the empty initial snapshot as the fork, and also applies to a standby
      * @param submitTimeMillis the job's; 0 from a controller of release 0.4.0
+     * @param submitRecordCount the group's count of request records at the job's submission; likewise 0
      */
     @Wire(10)
     record StandDown(
@@ -215,10 +216,11 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(3) boolean reseed,
             @Wire(4) @Nullable PlannedCustody planned,
             @Wire(5) @Nullable Long expectedPeerEpoch,
-            @Wire(6) long submitTimeMillis)
+            @Wire(6) long submitTimeMillis,
+            @Wire(7) long submitRecordCount)
             implements GroupRequest<GroupReply.Command> {
         public StandDown(Attempt attempt, @Nullable UUID expectedPeerTakeoverId, boolean reseed) {
-            this(attempt, expectedPeerTakeoverId, reseed, null, null, 0);
+            this(attempt, expectedPeerTakeoverId, reseed, null, null, 0, 0);
         }
     }
 
