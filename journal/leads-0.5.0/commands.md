@@ -46,3 +46,4 @@
 | `report rpo` drops a recreated group's record during an upgrade | Fixed: [rpo-report-drops-record-during-upgrade](../bugs/rpo-report-drops-record-during-upgrade.md) |
 | A repeated hold extends its lock, or selects other backups | Fixed: [repeated-hold-extends-lock](../bugs/repeated-hold-extends-lock.md) |
 | A repeated unhold is refused needlessly | Fixed for a locked copy. Kept, for safety, while the first change has not crossed the link: [repeated-hold-extends-lock](../bugs/repeated-hold-extends-lock.md) |
+| A repeated apply undoes a later one on the other side of a split | Fixed: [repeated-apply-reverts-after-takeover](../bugs/repeated-apply-reverts-after-takeover.md) |

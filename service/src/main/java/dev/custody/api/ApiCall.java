@@ -100,13 +100,18 @@ final class ApiCall {
         return context.attribute(RECORD_ATTRIBUTE);
     }
 
-    /** Throws if a repeat of this request would conflict. Its record then stays that of the earlier attempt. Call it before the change begins. */
-    void checkRecordWithoutStoring(ChangeScope scope) {
+    /**
+     * Returns whether this request is a repeat, and throws if that would conflict. Its record stays that of the earlier attempt.
+     * Call it before the change begins.
+     */
+    boolean checkRecordWithoutStoring(ChangeScope scope) {
         RecordedRequest request = findRecordedRequest();
-        if (request != null) {
-            request.predictConflict(scope);
-            context.attribute(RECORD_ATTRIBUTE, null);
+        if (request == null) {
+            return false;
         }
+        boolean isRepeat = request.predictConflict(scope);
+        context.attribute(RECORD_ATTRIBUTE, null);
+        return isRepeat;
     }
 
     /** Requests with one ID and one subject are repeats of each other. The default is the path. Call it before the change begins. */

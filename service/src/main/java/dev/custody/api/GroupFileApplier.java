@@ -89,9 +89,7 @@ final class GroupFileApplier {
         ChangeScope scope = continuedNames == null
                 ? ChangeScope.createForApply(groups.keySet())
                 : ChangeScope.createForContinuedApply(groups.keySet());
-        if (dryRun || continuedNames != null) {
-            call.checkRecordWithoutStoring(scope);
-        }
+        boolean isRepeat = (dryRun || continuedNames != null) && call.checkRecordWithoutStoring(scope);
         call.beginChange(scope);
         Set<String> placedNames = groups.keySet().stream()
                 .filter(name -> region.findPlacement(name) != null)
@@ -152,7 +150,7 @@ final class GroupFileApplier {
                     false,
                     call);
         }
-        return new ApplyResult(region.getName(), dryRun, List.copyOf(changes.values()));
+        return new ApplyResult(region.getName(), dryRun, List.copyOf(changes.values()), dryRun && isRepeat);
     }
 
     /** One command, such as an import, can apply several files with its request ID. */

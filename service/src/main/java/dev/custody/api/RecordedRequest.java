@@ -95,12 +95,13 @@ final class RecordedRequest {
         return next;
     }
 
-    /** Throws the conflict that {@link #tryBegin} would, and stores nothing. */
-    void predictConflict(ChangeScope scope) {
+    /** Throws the conflict that {@link #tryBegin} would, and stores nothing. Returns whether an earlier attempt has a record. */
+    boolean predictConflict(ChangeScope scope) {
         readBucket();
         if (earlierRecord != null) {
             checkLatest(store.readTable(), scope);
         }
+        return earlierRecord != null;
     }
 
     private void checkLatest(ChangeTable table, ChangeScope scope) {

@@ -960,6 +960,7 @@ components:
         region: {type: string}
         dry_run: {type: boolean}
         results: {type: array, items: {$ref: '#/components/schemas/ApplyResult.GroupChange'}}
+        repeated: {description: 'In a dry run, whether the region has had this file under this request ID before', type: boolean}
     SpecDifference:
       type: object
       properties:

@@ -175,6 +175,18 @@ class RepeatedRequestsTest {
     }
 
     @Test
+    void dryRunOfApplyTellsWhetherItIsARepeat() {
+        Request apply = createApply("30s");
+        var dryRun = new Request(apply.path() + "?dry_run=true", apply.body());
+        assertThat(formatBody(sendRequest(dryRun, "first"))).contains("\"repeated\":false");
+
+        sendRequest(apply, "first");
+
+        assertThat(formatBody(sendRequest(dryRun, "first"))).contains("\"repeated\":true");
+        assertThat(formatBody(sendRequest(dryRun, "new"))).contains("\"repeated\":false");
+    }
+
+    @Test
     void continuationDoesNotSupersedeItsApply() {
         String groups =
                 ApiFixture.formatGroup("a", "north", "1GiB") + ", " + ApiFixture.formatGroup("b", "north", "1GiB");

@@ -141,7 +141,11 @@ public final class GroupApplier {
         RegionResponses<ApplyResult> checks = cluster.queryRegions(region -> checkFile(region, file));
         checks.failures().values().forEach(warningListener);
         Map<String, Set<String>> duplicatesByRegion = findDuplicateCreations(checks);
+        Set<String> appliedNames = listAppliedGroups(checks);
         List<Result> plan = mergeResults(checks, duplicatesByRegion).stream()
+                .map(result -> result.change() == Change.UPDATED && appliedNames.contains(result.group())
+                        ? refuseMovedRepeat(result)
+                        : result)
                 .map(this::refuseUnconfirmedRemoval)
                 .toList();
         if (!plan.stream().allMatch(result -> result.outcome() == Outcome.DONE)) {
@@ -158,6 +162,33 @@ public final class GroupApplier {
                         requireNonNull(checks.responses().get(region.getRegionName())),
                         duplicatesByRegion.getOrDefault(region.getRegionName(), Set.of()))),
                 Map.of());
+    }
+
+    /**
+     * Returns the groups to which one region has already applied this request, if the other has no record of it. Their side
+     * in that other region may have changed since.
+     */
+    private static Set<String> listAppliedGroups(RegionResponses<ApplyResult> checks) {
+        if (checks.responses().values().stream().allMatch(ApplyResult::repeated)) {
+            return Set.of();
+        }
+        return checks.responses().values().stream()
+                .filter(ApplyResult::repeated)
+                .flatMap(response -> response.results().stream())
+                .filter(change -> change.change() == Change.UNCHANGED)
+                .map(ApplyResult.GroupChange::group)
+                .collect(Collectors.toSet());
+    }
+
+    private static Result refuseMovedRepeat(Result result) {
+        return new Result(
+                result.group(),
+                result.region(),
+                Outcome.REFUSED,
+                Change.REFUSED,
+                null,
+                "this request ID has already been applied to the group's other side, and could undo a later change in %s. Next, to make the change now: use a new request ID"
+                        .formatted(result.region()));
     }
 
     /** Returns, by region, the groups that it would create because it has not heard of them from the other yet. */

@@ -13,9 +13,10 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A removal of disks that the operator has confirmed at a prompt. */
+/** Confirmed removals of disks, and repeated requests. */
 class GroupApplierTest {
     private static final String PATH = "/v1/groups/apply";
     private static final GroupFile FILE =
@@ -67,6 +68,35 @@ class GroupApplierTest {
         });
 
         assertThat(applier.applyFile(FILE, false).getFirst().outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    /** South would update the group. It is split, unless north skips it. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # northChange, isNorthRepeat, isSouthRepeat, isRefused
+            UNCHANGED,     true,          false,         true
+            UNCHANGED,     true,          true,          false
+            UNCHANGED,     false,         false,         false
+            UPDATED,       true,          false,         false
+            SKIPPED,       true,          false,         false
+            """)
+    void repeatDoesNotReachTheOtherSideOfASplit(
+            ApplyResult.Change northChange, boolean isNorthRepeat, boolean isSouthRepeat, boolean isRefused) {
+        try (var south = new FakeNode("south")) {
+            var northResults = List.of(new ApplyResult.GroupChange("orders", northChange, null, ""));
+            var southResults = List.of(new ApplyResult.GroupChange("orders", ApplyResult.Change.UPDATED, null, ""));
+            node.setHandler(PATH, _ -> new ApplyResult("north", false, northResults, isNorthRepeat));
+            south.setHandler(PATH, _ -> new ApplyResult("south", false, southResults, isSouthRepeat));
+            var cluster = new ClusterClient(List.of(
+                    new ApiClient("north", List.of(node.getUrl()), FakeNode.TOKEN),
+                    new ApiClient("south", List.of(south.getUrl()), FakeNode.TOKEN)));
+
+            List<GroupApplier.Result> results =
+                    new GroupApplier(cluster, new Deadline(Duration.ofMinutes(1)), _ -> {}).applyFile(FILE, false);
+
+            assertThat(results.getLast().outcome()).isEqualTo(isRefused ? Outcome.REFUSED : Outcome.DONE);
+            assertThat(south.listRequests(PATH)).hasSize(isRefused ? 1 : 2);
+        }
     }
 
     private void setRemovedDisk(String diskName) {

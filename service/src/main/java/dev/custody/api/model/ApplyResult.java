@@ -13,8 +13,14 @@ import org.jspecify.annotations.Nullable;
  * The response of {@code POST /v1/groups/apply}. Send the whole file to both regions: each changes the groups that are
  * its own and skips the rest. A region that refuses one group changes none, so a dry run in both regions first makes
  * the file all-or-nothing. Applying a file again is harmless.
+ *
+ * @param repeated in a dry run, whether the region has had this file under this request ID before
  */
-public record ApplyResult(String region, boolean dryRun, List<GroupChange> results) {
+public record ApplyResult(String region, boolean dryRun, List<GroupChange> results, boolean repeated) {
+    public ApplyResult(String region, boolean dryRun, List<GroupChange> results) {
+        this(region, dryRun, results, false);
+    }
+
     /** In a dry run, what would happen. */
     public enum Change {
         CREATED,
