@@ -6,5 +6,5 @@
 - **Fix.** The mark also ends when the standby has the newest snapshot.
 - **Test.** `RestoreTest.mirrorsTheWritesAfterAnUndoneRestoreThatTheStandbyHasAdopted`.
 
-The same shift made seed 15 of `keepsScheduledPointsUnderFaults` fail in its final resync. There the simulator was wrong: with the link up, its operator did not record the peer's epoch as the API does,
-so a stepped clock refused every attempt. `Deployment.standDown` now records it. The random operators still submit without one.
+The same shift made seed 15 of `keepsScheduledPointsUnderFaults` fail in its final resync, because a stepped clock refused every attempt without the peer's epoch. That was
+[a bug of the product](retry-yields-to-unseen-takeover.md). `Deployment.standDown` briefly recorded the epoch, which hid it. A model reviewer reverted that: at 7c54cff7 with the original simulator, the seed passes, and fails without a5d59ea1.

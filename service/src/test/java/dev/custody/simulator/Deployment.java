@@ -118,11 +118,11 @@ final class Deployment {
     }
 
     private void standDown(Site loser, Status status) {
-        loser.operator().submitStandDown(JobAction.RESYNC, status);
+        loser.operator().submitJob(JobAction.RESYNC, false, status);
         loser.awaitJobs(JobAction.RESYNC);
         if (loser.operator().getLatestResult().reason() == RefusalReason.NO_COMMON_SNAPSHOT
                 && sites.stream().anyMatch(site -> site.operator().hasRecoveredFromBackup(status.name()))) {
-            loser.operator().submitStandDown(JobAction.RESEED, status);
+            loser.operator().submitJob(JobAction.RESEED, false, status);
         }
     }
 

@@ -9,14 +9,12 @@ import dev.custody.control.jobs.JobDefinition;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.control.jobs.JobSubmitter;
 import dev.custody.control.jobs.RequestIdConflictException;
-import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupReply.Detail;
 import dev.custody.group.rpc.GroupReply.HistoryEvent;
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
-import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.PlannedCustody;
@@ -56,31 +54,16 @@ final class Operator {
         submitJob(new JobParameters(action, force, status.name()), status, null);
     }
 
-    /** Records the peer's newer epoch as the API does, so that no wall clock decides whether a takeover followed the request. */
-    void submitStandDown(JobAction action, Status status) {
-        GroupReply.PeerStatus peer = status.peer();
-        boolean isPeerNewer = peer != null
-                && peer.reachable()
-                && peer.state() == CustodyState.ACTIVE
-                && peer.epoch() > status.epoch();
-        submitJob(
-                region.getName() + "-" + jobs.size(),
-                new JobParameters(action, false, status.name()),
-                status,
-                null,
-                isPeerNewer ? peer.epoch() : null);
-    }
-
     /** Returns the request ID. {@code planned} is null unless the job is a step of a resync plan. */
     String submitJob(JobParameters parameters, Status status, PlannedCustody planned) {
-        return submitJob(region.getName() + "-" + jobs.size(), parameters, status, planned, null);
+        return submitJob(region.getName() + "-" + jobs.size(), parameters, status, planned);
     }
 
     /** {@code requestId} belongs to an earlier job of either region. In this one, other parameters are a conflict. */
     void reuseRequestId(String requestId, JobParameters parameters, Status status) {
         Job earlier = region.getJobStore().findJob(requestId);
         if (earlier == null) {
-            submitJob(requestId, parameters, status, null, null);
+            submitJob(requestId, parameters, status, null);
         } else if (!earlier.definition().parameters().equals(parameters)) {
             assertThatThrownBy(() -> submitter.submitJob(requestId, parameters, null, earlier::definition))
                     .isInstanceOf(RequestIdConflictException.class);
@@ -138,8 +121,7 @@ final class Operator {
                 && result.message().matches(".* are still connected in [a-z]+: .+ [(]disk .*");
     }
 
-    private String submitJob(
-            String requestId, JobParameters parameters, Status status, PlannedCustody planned, Long peerEpoch) {
+    private String submitJob(String requestId, JobParameters parameters, Status status, PlannedCustody planned) {
         JobDefinition definition = new JobDefinition(
                 requestId,
                 parameters,
@@ -153,10 +135,6 @@ final class Operator {
                         status.requestRecordCount(),
                         planned,
                         !status.runningServers().isEmpty(),
-                        null,
-                        peerEpoch,
-                        false,
-                        List.of(),
                         null)));
         trace.accept("submit %s at epoch %d: %s, planned=%s"
                 .formatted(definition.requestId(), status.epoch(), parameters, planned));
