@@ -164,6 +164,10 @@ class PostgresqlRowChangesTest {
                 .singleElement()
                 .asString()
                 .contains("insert,no,", "CREATE VIEW public.numbers");
+        assertThat(changedRows)
+                .filteredOn(row -> row.startsWith("pg_dump,") && row.contains("sales_old"))
+                .isNotEmpty()
+                .allMatch(row -> row.startsWith("pg_dump,delete,no,"));
     }
 
     @Test
