@@ -49,5 +49,10 @@ interface FileLister {
     /** Returns the size of the file system, which can be less than that of {@code image}. */
     long readSizeBytes(Programs programs, Path image) throws IOException;
 
+    /** Returns the size of the file system's metadata at the very end of {@code image}, wherever the file system itself ends. */
+    default long readTrailerBytes(Path image) throws IOException {
+        return 0;
+    }
+
     void listFiles(Programs programs, Path image, Consumer<Entry> consumer) throws IOException;
 }

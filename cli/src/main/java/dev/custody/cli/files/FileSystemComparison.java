@@ -21,8 +21,8 @@ final class FileSystemComparison {
     /** {@code image} is a writable copy of the partition. */
     record Side(FileLister lister, Path image) {}
 
-    /** {@code omissions} are the reasons why {@code files} can be wrong. {@code sizeBytes} is that of the larger file system. */
-    record Result(List<ChangedFile> files, List<String> omissions, long sizeBytes) {}
+    /** {@code omissions} are the reasons why {@code files} can be wrong. The sizes are those of the later file system, if there is one. */
+    record Result(List<ChangedFile> files, List<String> omissions, long sizeBytes, long trailerBytes) {}
 
     private record EntryPair(Entry base, Entry later) {}
 
@@ -35,6 +35,7 @@ final class FileSystemComparison {
     private ChangedRanges changes;
 
     private long sizeBytes;
+    private long trailerBytes;
 
     FileSystemComparison(Programs programs, ChangedRanges changes, long partitionOffset) {
         this.programs = programs;
@@ -71,7 +72,7 @@ final class FileSystemComparison {
             }
         }
         files.sort(Comparator.comparing(ChangedFile::path));
-        return new Result(files, List.copyOf(omissions), sizeBytes);
+        return new Result(files, List.copyOf(omissions), sizeBytes, trailerBytes);
     }
 
     private void listFiles(@Nullable Side side, String sideName, Consumer<Entry> consumer) throws IOException {
@@ -85,7 +86,8 @@ final class FileSystemComparison {
         }
         try {
             side.lister().listFiles(programs, side.image(), consumer);
-            sizeBytes = Math.max(sizeBytes, side.lister().readSizeBytes(programs, side.image()));
+            sizeBytes = side.lister().readSizeBytes(programs, side.image());
+            trailerBytes = side.lister().readTrailerBytes(side.image());
         } catch (IOException exception) {
             throw omission == null ? exception : new IOException(omission + "; " + exception.getMessage(), exception);
         }

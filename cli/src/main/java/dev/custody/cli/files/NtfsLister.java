@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,9 @@ final class NtfsLister implements FileLister {
 
     /** The exit codes of ntfs-3g.probe for a hibernated volume, and for one that was not unmounted. */
     private static final Set<Integer> UNCLEAN_EXIT_CODES = Set.of(14, 15);
+
+    /** The boot sector's field of two bytes, in little-endian order. */
+    private static final int SECTOR_SIZE_OFFSET = 11;
 
     private static final Pattern SECTORS = Pattern.compile("(?s)Sector Size: (\\d+).*?Total Sector Range: 0 - (\\d+)");
     private static final Pattern GEOMETRY = Pattern.compile("(?s)Size of MFT Entries: (\\d+).*?Cluster Size: (\\d+)");
@@ -65,6 +70,22 @@ final class NtfsLister implements FileLister {
             throw new IOException("fsstat printed no sector size and sector range");
         }
         return Long.parseLong(sectors.group(1)) * (Long.parseLong(sectors.group(2)) + 2);
+    }
+
+    /** After a resize to whole clusters, the backup boot sector is the partition's last sector. */
+    @Override
+    public long readTrailerBytes(Path image) throws IOException {
+        try (var file = new RandomAccessFile(image.toFile(), "r")) {
+            file.seek(SECTOR_SIZE_OFFSET);
+            int sectorBytes = Short.toUnsignedInt(Short.reverseBytes(file.readShort()));
+            byte[] firstSector = new byte[sectorBytes];
+            byte[] lastSector = new byte[sectorBytes];
+            file.seek(0);
+            file.readFully(firstSector);
+            file.seek(file.length() - sectorBytes);
+            file.readFully(lastSector);
+            return Arrays.equals(firstSector, lastSector) ? sectorBytes : 0;
+        }
     }
 
     @Override

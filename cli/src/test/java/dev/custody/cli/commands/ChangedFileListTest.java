@@ -332,6 +332,33 @@ class ChangedFileListTest {
     }
 
     @Test
+    void failsWhenBytesBeyondEndOfShrunkFileSystemDiffer() throws IOException {
+        ShellScripts.runScript(directory, """
+                mke2fs -q -t ext4 earlier.img 32M
+                cp earlier.img later.img
+                resize2fs -f later.img 16M
+                truncate -s 32M later.img
+                echo order | dd of=later.img bs=1M seek=20 conv=notrunc status=none
+                """);
+
+        assertIncomplete(listFiles(listDifferingBlocks()), "beyond the end of the file system");
+    }
+
+    @Test
+    void listsFilesOfGrownNtfsWithItsMovedBackupBootSector() throws IOException {
+        ShellScripts.runScript(directory, """
+                truncate -s 4M earlier.img
+                mkntfs -q -F -f earlier.img
+                truncate -s 8M earlier.img
+                cp earlier.img later.img
+                echo order >content && ntfscp later.img content plain
+                ntfsresize -f -f later.img && ntfsfix -d later.img
+                """);
+
+        assertThat(listFiles(listDifferingBlocks())).isEqualTo(new Report(ExitCode.DONE, List.of("added /plain"), ""));
+    }
+
+    @Test
     void listsFilesOfNewNtfsWithItsBackupBootSector() throws IOException {
         ShellScripts.runScript(directory, """
                 truncate -s 4M earlier.img later.img
