@@ -4,6 +4,7 @@
 - **Symptom.** 3 of a deleted group's 8 points were thinned. `status` said "no groups", and every series of `custody_recovery_point_groups` was 0.
 - **Cause.** The gauge omits deleted groups, as `group list` does.
 - **Fix.** A deleted group counts as `thinned`, so `CustodyRecoveryPointsDegraded` fires. It takes no writes, so it is never `refusing_writes`, which would hide that.
-- **Not changed.** `status` and the console list no deleted groups, and so do not show their thinning.
-- **Cost.** None.
-- **Test.** `SampleGaugesTest.countsADeletedGroupOnlyWhileItsPointsAreThinned`.
+  `status` names it too, from the new field `thinned_deleted_groups`. Listing it among the groups would also have put it into `--all`.
+- **Open.** The console polls only the groups and the nodes, and polling `/v1/status` too would query every group twice: `GroupRoutesTest.namesDeletedGroupWithThinnedPointsToTheConsole`.
+- **Cost.** One field of the API.
+- **Test.** `SampleGaugesTest.countsADeletedGroupOnlyWhileItsPointsAreThinned`, `GroupRoutesTest.namesDeletedGroupInStatusOnlyIfItsPointsAreThinned` and `ThinnedDeletedGroupTest`.

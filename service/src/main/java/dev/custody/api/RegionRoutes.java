@@ -28,6 +28,7 @@ import dev.custody.model.FeatureLevels;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryPointStatus;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Stall;
 import dev.custody.replication.GroupRecovery;
@@ -185,7 +186,9 @@ final class RegionRoutes {
     }
 
     private RegionStatus summarizeRegion() {
-        List<GroupFinder.FoundGroup> groups = finder.listAllGroups();
+        List<GroupFinder.FoundGroup> groupsWithDeleted = finder.listGroupsWithDeleted();
+        List<GroupFinder.FoundGroup> groups =
+                groupsWithDeleted.stream().filter(group -> !group.isAbsent()).toList();
         List<GroupReply.Status> statuses = groups.stream()
                 .map(GroupFinder.FoundGroup::status)
                 .filter(Objects::nonNull)
@@ -232,6 +235,10 @@ final class RegionRoutes {
                 nodeList.ensemble().hasQuorum() && CallerScope.getGroups().allowsAllGroups()
                         ? maintenance.describeBlockedDrains()
                         : Map.of(),
+                groupsWithDeleted.stream()
+                        .filter(group -> group.isAbsent() && hasThinnedPoints(group.requireStatus()))
+                        .map(GroupFinder.FoundGroup::getName)
+                        .toList(),
                 (int) statuses.stream()
                         .filter(GroupReply.Status::splitBrainRisk)
                         .count(),
@@ -242,6 +249,11 @@ final class RegionRoutes {
                 estimateSeeding(statuses),
                 Counts.countByName(statuses.stream().map(GroupReply.Status::state)),
                 Counts.countByName(statuses.stream().map(GroupReply.Status::protection)));
+    }
+
+    private static boolean hasThinnedPoints(GroupReply.Status status) {
+        return status.recoveryPoints() != null
+                && status.recoveryPoints().condition() == RecoveryPointStatus.Condition.THINNED;
     }
 
     private static Map<String, List<String>> groupDamagedReplicas(Collection<GroupReply.Status> statuses) {

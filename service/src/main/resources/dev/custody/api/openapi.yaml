@@ -2030,6 +2030,10 @@ components:
           type: object
           additionalProperties: {type: string}
           description: By draining node, why its remaining replicas cannot move, and the next step
+        thinned_deleted_groups:
+          type: [array, 'null']
+          items: {type: string}
+          description: The deleted groups whose recovery points were thinned in the last 24 hours; null from a release before 0.5.0
         split_group_count: {type: integer}
         group_count_by_stall: {type: object, additionalProperties: {type: integer}}
         seeding: {oneOf: [{$ref: '#/components/schemas/RegionStatus.Seeding'}, {type: 'null'}]}

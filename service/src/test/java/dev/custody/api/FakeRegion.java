@@ -26,6 +26,7 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryPointStatus;
 import dev.custody.model.RecoveryState;
 import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.RefusalReason;
@@ -71,6 +72,7 @@ final class FakeRegion implements Region, GroupClient {
         volatile List<RepairProgress> repairs = List.of();
         volatile GroupReply.PeerStatus peer;
         volatile boolean deleted;
+        volatile RecoveryPointStatus recoveryPoints;
         volatile RpoHistory rpoHistory = RpoHistory.EMPTY;
         volatile Double ageSeconds = 0.0;
         volatile UUID forkSnapshotId;
@@ -156,7 +158,7 @@ final class FakeRegion implements Region, GroupClient {
                 null,
                 0,
                 group.nextDeltaBytes,
-                null,
+                group.recoveryPoints,
                 RequestRates.NONE,
                 group.spec == null ? List.of() : group.spec.startAfter());
     }

@@ -14,6 +14,7 @@ import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.MissingReplica;
+import dev.custody.api.model.NodeList;
 import dev.custody.api.model.NodeSpace;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.group.rpc.GroupReply;
@@ -21,6 +22,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
 import dev.custody.model.FeatureLevels;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryPointStatus;
 import dev.custody.model.RecoveryState;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.SpecDifference;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupRoutesTest {
     @AutoClose
@@ -265,6 +268,7 @@ class GroupRoutesTest {
                         false,
                         null,
                         Map.of(),
+                        List.of(),
                         1,
                         Map.of(),
                         null,
@@ -360,5 +364,34 @@ class GroupRoutesTest {
         assertThat(api.get("/v1/groups", GroupList.class).groups())
                 .filteredOn(view -> view.name().equals("recreated"))
                 .hasSize(expectedCount);
+    }
+
+    @Test
+    void namesDeletedGroupInStatusOnlyIfItsPointsAreThinned() throws IOException {
+        createDeletedGroup("intact", RecoveryPointStatus.Condition.OK);
+        createDeletedGroup("orders", RecoveryPointStatus.Condition.THINNED);
+
+        JsonNode status = Json.MAPPER.readTree(api.sendRequest("GET", "/v1/status", "").body());
+
+        assertThat(status.required("group_count").asInt()).isZero();
+        assertThat(status.path("thinned_deleted_groups").toString()).isEqualTo("[\"orders\"]");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the console polls the groups and the nodes, and only /v1/status names a deleted group",
+            withExceptions = AssertionError.class)
+    void namesDeletedGroupWithThinnedPointsToTheConsole() {
+        createDeletedGroup("orders", RecoveryPointStatus.Condition.THINNED);
+
+        assertThat(List.of(api.get("/v1/groups", GroupList.class), api.get("/v1/nodes", NodeList.class)))
+                .anySatisfy(response -> assertThat(response.toString()).contains("orders"));
+    }
+
+    private void createDeletedGroup(String name, RecoveryPointStatus.Condition condition) {
+        api.createGroups(name);
+        FakeRegion.Group group = api.region.getGroup(name);
+        group.deleted = true;
+        group.recoveryPoints = new RecoveryPointStatus(5, null, null, 0, condition);
     }
 }

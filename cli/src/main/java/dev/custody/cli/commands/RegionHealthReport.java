@@ -170,6 +170,12 @@ final class RegionHealthReport {
         status.blockedDrains()
                 .forEach((nodeName, blockage) ->
                         text.append("The drain of node %s waits: %s.%n".formatted(nodeName, blockage)));
+        List<String> thinnedNames = requireNonNullElse(status.thinnedDeletedGroups(), List.of());
+        if (!thinnedNames.isEmpty()) {
+            text.append(
+                    "Recovery points of deleted groups are missing in %s (thinned); custody backup list has those that remain: %s%n"
+                            .formatted(status.region(), NameLists.abbreviateNames(thinnedNames)));
+        }
         status.groupCountByStall()
                 .forEach((kind, groupCount) -> text.append("Stalled in %s: the %s of %s. See: custody group list%n"
                         .formatted(status.region(), kind + "s", formatCount(groupCount, "group"))));

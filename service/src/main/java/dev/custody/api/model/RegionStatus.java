@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaitsNodeList whether the groups wait until a {@code region recover} confirms the list of nodes
  * @param replacedBy see {@link RegionView}
  * @param blockedDrains by draining node, why its remaining replicas cannot move, and the next step
+ * @param thinnedDeletedGroups the deleted groups whose recovery points have been thinned recently; null from 0.4.0
  * @param groupCountByState keyed by custody state; like {@code groupCountByProtection}, it omits unavailable groups
  */
 public record RegionStatus(
@@ -49,6 +50,7 @@ public record RegionStatus(
         boolean awaitsNodeList,
         @Nullable UUID replacedBy,
         Map<String, String> blockedDrains,
+        @Nullable List<String> thinnedDeletedGroups,
         int splitGroupCount,
         Map<String, Integer> groupCountByStall,
         @Nullable Seeding seeding,
