@@ -4,6 +4,7 @@ import dev.custody.model.Blocks;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.PointSchedule;
+import dev.custody.model.ScheduleChange;
 import dev.custody.model.Stored;
 import dev.custody.model.Wire;
 import java.util.ArrayList;
@@ -119,12 +120,12 @@ public record Layout(
         return spec.recoveryPoints().isEmpty() ? removedSchedules : spec.recoveryPoints();
     }
 
-    /** Records {@code timeMillis} as the origin of each schedule entry whose period {@code previous} lacks. */
+    /** Records {@code timeMillis} as the origin of each entry of the spec's schedule that continues none of {@code previous}. */
     public Layout withEntriesAddedSince(Layout previous, long timeMillis) {
         List<ScheduleOrigins.Origin> origins = new ArrayList<>();
+        var change = new ScheduleChange(previous.spec.recoveryPoints(), spec.recoveryPoints(), true);
         for (PointSchedule entry : listLatestSchedules()) {
-            boolean isNew = previous.listLatestSchedules().stream()
-                    .noneMatch(earlier -> earlier.everyMillis() == entry.everyMillis());
+            boolean isNew = !spec.recoveryPoints().isEmpty() && !change.continuesEntry(entry);
             long originMillis = isNew ? timeMillis : previous.getOriginMillis(entry);
             if (originMillis != 0) {
                 origins.add(new ScheduleOrigins.Origin(entry.everyMillis(), originMillis));
@@ -139,9 +140,9 @@ public record Layout(
                 origins.isEmpty() ? null : new ScheduleOrigins(List.copyOf(origins)));
     }
 
-    /** Lists the latest schedule without the entries that were removed, and added again, on the way to {@code later}. */
+    /** Lists the spec's schedule without the entries that have another origin in {@code later}. */
     public List<PointSchedule> listSchedulesNotReplacedIn(Layout later) {
-        return listLatestSchedules().stream()
+        return spec.recoveryPoints().stream()
                 .filter(entry ->
                         later.getOriginMillis(entry) == 0 || later.getOriginMillis(entry) == getOriginMillis(entry))
                 .toList();

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * When applies added the entries of a recovery point schedule. A delta can carry several applies, and these times tell the standby
- * whether an entry's {@code keep} was lowered, or the entry was removed and another with its period added.
+ * whether an entry's {@code keep} was lowered, or the entry was removed and another with its period added. An entry whose lower
+ * {@code keep} has not shortened the existing points counts as added.
  */
 public record ScheduleOrigins(@Wire(1) @Stored("origins") List<Origin> origins) {
     public record Origin(

@@ -10,6 +10,13 @@ import java.util.List;
  * @param isSingleApply false if one apply may have removed an entry, and another added an unrelated one
  */
 public record ScheduleChange(List<PointSchedule> before, List<PointSchedule> after, boolean isSingleApply) {
+    /** Returns whether {@code entry} of {@code after} has a predecessor with its period, and any lowering of its {@code keep} applies to the existing points. */
+    public boolean continuesEntry(PointSchedule entry) {
+        return before.stream()
+                .anyMatch(earlier -> earlier.everyMillis() == entry.everyMillis()
+                        && reduceKeepMillis(earlier.keepMillis()) <= entry.keepMillis());
+    }
+
     /** Returns what remains of a retention of {@code keepMillis}. A removed entry, and another period or {@code quiesce}, change none. */
     public long reduceKeepMillis(long keepMillis) {
         if (after.isEmpty()

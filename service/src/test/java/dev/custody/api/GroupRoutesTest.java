@@ -371,7 +371,8 @@ class GroupRoutesTest {
         createDeletedGroup("intact", RecoveryPointStatus.Condition.OK);
         createDeletedGroup("orders", RecoveryPointStatus.Condition.THINNED);
 
-        JsonNode status = Json.MAPPER.readTree(api.sendRequest("GET", "/v1/status", "").body());
+        JsonNode status =
+                Json.MAPPER.readTree(api.sendRequest("GET", "/v1/status", "").body());
 
         assertThat(status.required("group_count").asInt()).isZero();
         assertThat(status.path("thinned_deleted_groups").toString()).isEqualTo("[\"orders\"]");

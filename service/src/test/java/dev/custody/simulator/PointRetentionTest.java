@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A point keeps its retention through everything except an apply that shortens it. */
 class PointRetentionTest {
@@ -80,6 +81,53 @@ class PointRetentionTest {
     }
 
     @Test
+    void keepsADailyPointOnAStandbyThatSkipsAnEntryWithItsKeep() {
+        fixture.applySchedules(SHORT, new PointSchedule(DAY_MILLIS, 30 * DAY_MILLIS));
+        Point daily = fixture.writePoint();
+        fixture.skipTime(Duration.ofDays(1));
+        fixture.writePoint();
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        var lowered = new PointSchedule(DAY_MILLIS, 2 * DAY_MILLIS);
+        var weekly = new PointSchedule(7 * DAY_MILLIS, 30 * DAY_MILLIS);
+
+        pair.cutLink();
+        fixture.writePoint();
+        for (List<PointSchedule> schedules : List.of(List.of(SHORT, lowered, weekly), List.of(SHORT, lowered))) {
+            assertThat(predictEffects(schedules)).isEmpty();
+            BackupFixture.applySpec(north, spec.withRecoveryPoints(schedules));
+        }
+        pair.link.healPartitions();
+        pair.awaitMirrored();
+
+        checkRemainingDays(daily, 30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsThePointsOfARemovedScheduleWhenAShorterOneIsAdded(boolean isLinkCut) {
+        fixture.applySchedules(LONG);
+        Point point = fixture.writePoint();
+        fixture.writePoint();
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+
+        if (isLinkCut) {
+            pair.cutLink();
+        }
+        fixture.writePoint();
+        BackupFixture.applySpec(north, spec.withRecoveryPoints(List.of()));
+        if (!isLinkCut) {
+            pair.awaitMirrored();
+        }
+        List<SpecEffect> effects = predictEffects(List.of(SHORT));
+        BackupFixture.applySpec(north, spec.withRecoveryPoints(List.of(SHORT)));
+        pair.link.healPartitions();
+        pair.awaitMirrored();
+
+        checkRemainingDays(point, 30);
+        assertThat(effects).isEmpty();
+    }
+
+    @Test
     void announcesAShorterKeepAndLeavesTheOtherEntriesAlone() {
         var hourly = new PointSchedule(3_600_000, 7 * DAY_MILLIS);
         fixture.applySchedules(SHORT, hourly, new PointSchedule(DAY_MILLIS, 30 * DAY_MILLIS));
@@ -131,6 +179,19 @@ class PointRetentionTest {
 
         fixture.sites.forEach(site -> assertThat(fixture.listIds(site)).contains(shared.id(), lost.id()));
         assertThat(fixture.listIds(north)).doesNotContain(deleted.id());
+    }
+
+    @Test
+    void continuesAPurgeThatPrecedesAnotherDeletionAfterAResync() {
+        checkEarlierPurgeAfterStandDown(JobAction.RESYNC);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a reseed has no fork, and the survivor's layout describes only its last deletion",
+            withExceptions = AssertionError.class)
+    void continuesAPurgeThatPrecedesAnotherDeletionAfterAReseed() {
+        checkEarlierPurgeAfterStandDown(JobAction.RESEED);
     }
 
     @Test
@@ -220,6 +281,26 @@ class PointRetentionTest {
                 .isEqualTo(RefusalReason.NO_PEER_COPY);
         assertThat(north.awaitReply(GROUP_NAME, PointOracle.LIST_REQUEST).deletedPointIds())
                 .containsExactly(point.id());
+    }
+
+    private void checkEarlierPurgeAfterStandDown(JobAction standDown) {
+        fixture.applySchedules(LONG);
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        Point purged = fixture.writePoint();
+        fixture.disk.close();
+        for (JobTarget target : List.of(JobTarget.PURGE, JobTarget.NONE)) {
+            completeJob(north, JobAction.DELETE_GROUP, target);
+            BackupFixture.applySpec(north, spec);
+            pair.awaitMirrored();
+        }
+        south.forceTakeover(GROUP_NAME);
+
+        pair.runJob(north, standDown);
+        pair.awaitMirrored(south, GROUP_NAME);
+        fixture.skipTime(Duration.ofDays(2));
+
+        assertThat(fixture.listIds(south)).as("points of south").doesNotContain(purged.id());
+        assertThat(fixture.listIds(north)).as("points of north").doesNotContain(purged.id());
     }
 
     private List<SpecEffect> predictEffects(List<PointSchedule> schedules) {

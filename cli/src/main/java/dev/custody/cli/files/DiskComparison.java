@@ -153,7 +153,8 @@ public final class DiskComparison {
             FileSystemComparison.Result result = new FileSystemComparison(programs, changes, partition.offset())
                     .compareSides(createSide(baseLister, baseImage), createSide(laterLister, laterImage));
             long endOffset = partition.offset() + result.sizeBytes();
-            List<Range> trailingRanges = changes.listWithin(endOffset, partition.length() - result.sizeBytes() - result.trailerBytes());
+            List<Range> trailingRanges =
+                    changes.listWithin(endOffset, partition.length() - result.sizeBytes() - result.trailerBytes());
             if (mayDiffer(trailingRanges)) {
                 omissions.add("ranges beyond the end of the file system have changed, from offset %d of the disk"
                         .formatted(trailingRanges.getFirst().offsetBytes()));

@@ -42,8 +42,8 @@ record SpecEffects(PrimaryContext context, ServerControl servers) {
                 .flatMap(server -> Stream.ofNullable(findServerEffect(server, newSpec.findServer(server.name()))))
                 .forEach(effects::add);
         if (context.getRegions().featureLevel() >= FeatureLevels.SECOND) {
-            effects.addAll(
-                    listKeepEffects(new ScheduleChange(layout.listLatestSchedules(), newSpec.recoveryPoints(), true)));
+            effects.addAll(listKeepEffects(
+                    new ScheduleChange(layout.spec().recoveryPoints(), newSpec.recoveryPoints(), true)));
         }
         return effects;
     }

@@ -392,15 +392,26 @@ public final class BackupTable {
         });
     }
 
-    /** A stand-down may abandon a purge. {@link #recordGroupDeletion} begins it again if the survivor's history has it too. Returns whether there was any. */
-    boolean cancelPurges() {
-        if (purgedPointIds == null || purgedPointIds.isEmpty()) {
+    /** A stand-down may abandon a purge. {@link #recordGroupDeletion} begins it again if the survivor's history has it too. A purge that {@code forkLayout} shows to be in both histories continues. Returns whether any was cancelled. */
+    boolean cancelPurges(@Nullable Layout forkLayout) {
+        if (purgedPointIds == null) {
             return false;
         }
-        purgedPointIds.forEach(
-                backupId -> backups.computeIfPresent(backupId, (_, point) -> point.withoutDelayedDeletion()));
-        purgedPointIds.clear();
-        return true;
+        List<String> cancelledIds = purgedPointIds.stream()
+                .filter(backupId -> !precedesLastDeletion(backups.get(backupId), forkLayout))
+                .toList();
+        for (String backupId : cancelledIds) {
+            backups.computeIfPresent(backupId, (_, point) -> point.withoutDelayedDeletion());
+            purgedPointIds.remove(backupId);
+        }
+        return !cancelledIds.isEmpty();
+    }
+
+    /** A layout describes only its last deletion, so {@link #recordGroupDeletion} cannot repeat an earlier one. */
+    private static boolean precedesLastDeletion(@Nullable StoredBackup point, @Nullable Layout layout) {
+        Backup.DeletedGroup group = point == null ? null : point.label().deletedGroup();
+        Layout.Deletion deletion = layout == null ? null : layout.lastDeletion();
+        return group != null && deletion != null && group.epoch() <= deletion.previousEpoch();
     }
 
     private void forgetPurge(String backupId) {

@@ -597,6 +597,7 @@ public final class GroupState {
         CustodyRecord before = custody.current();
         long previousActiveSinceEpoch = custody.activeSinceEpoch();
         Layout previousLayout = chain.getLayout();
+        Layout forkLayout = command instanceof GroupCommand.Seal ? findStandDownForkLayout() : null;
         boolean isContentReplaced = isContentReplacedBy(command);
         if (isContentReplaced) {
             removedDisks.forgetRemovals();
@@ -615,7 +616,7 @@ public final class GroupState {
         if (isContentReplaced && command instanceof GroupCommand.TakeOver && chain.getLayout() != null) {
             getExternalClients().inheritPeerWriters(chain.getLayout());
         }
-        boolean cancelsPurges = command instanceof GroupCommand.Seal && backups.cancelPurges();
+        boolean cancelsPurges = command instanceof GroupCommand.Seal && backups.cancelPurges(forkLayout);
         if (cancelsPurges
                 || !Objects.equals(previousLayout, chain.getLayout())
                 || command instanceof GroupCommand.BeginIncomingCopy
@@ -651,6 +652,13 @@ public final class GroupState {
     /** Returns whether writes are paced and held rather than take the lag past the RPO. */
     public boolean holdsObjective() {
         return suspension.holdsObjective(this);
+    }
+
+    /** Returns null for a reseed, whose fork is empty. */
+    private @Nullable Layout findStandDownForkLayout() {
+        Demotion demotion = custody.demotion();
+        SnapshotChain.Retained fork = demotion == null ? null : chain.findBase(demotion.forkSnapshotId());
+        return fork == null ? null : fork.snapshot().layout();
     }
 
     private void recordGroupDeletion() {
