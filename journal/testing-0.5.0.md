@@ -96,6 +96,14 @@ Seven failed in their set-up. Their adapted copies hold, and a model that had no
 
 The 124 include the four comparison scripts that write through nbdfuse. They held unchanged, but only while they move to the other side within the fence's 3 s.
 
+The 48 scripts of `damage/`, `writers/`, `rpo/` and `recovery/` ran on a9d725dc, and 45 held. `region_recover_skips_added_node` is a known issue.
+`confirmation_gives_up_last_copy` and `replaced_disk_stays_kept_copy` write after a restart during a cut, which the fence for old media refuses. Their copies first run `attachment clear`, and hold. No second model has compared those two.
+
+### Changed tests
+
+A model that wrote none of them reviewed the changes up to 44e3cbcf, and tightened two. `PostgresqlRowChangesTest` had excluded some rows unchecked.
+`Deployment.standDown` had been given the peer's epoch, so that seed 15 passed with a stepped clock. That hid a real bug, which another change fixed, and was reverted.
+
 ### The history checker's planted bugs
 
 Ten of the 50 were run, once each, at a load average of 50 to 180. Eight were caught. `stale-branch-adopted` and `restore-ignores-attached-clients` were missed, and the cause was not examined.
