@@ -38,6 +38,7 @@ final class ApiCall {
 
     private static final String CALLER_ATTRIBUTE = "custody.caller";
     private static final String REQUEST_ID_ATTRIBUTE = "custody.requestId";
+    private static final String AUDIT_RECORDER_ATTRIBUTE = "custody.auditRecorder";
     private static final String BODY_ATTRIBUTE = "custody.body";
 
     private static final String CHANGE_ATTRIBUTE = "custody.change";
@@ -69,6 +70,15 @@ final class ApiCall {
     /** Returns the ID under which the audit trail has this request, or an empty string for a dry run. */
     String getRequestId() {
         return requireNonNullElse(context.<String>attribute(REQUEST_ID_ATTRIBUTE), "");
+    }
+
+    void setAuditRecorder(Runnable recorder) {
+        context.attribute(AUDIT_RECORDER_ATTRIBUTE, recorder);
+    }
+
+    /** Returns what stores the event of a request that is served without a quorum. It needs one, and may run after the response. */
+    Runnable getAuditRecorder() {
+        return requireNonNullElse(context.<Runnable>attribute(AUDIT_RECORDER_ATTRIBUTE), () -> {});
     }
 
     void setChange(ChangeRequest change) {

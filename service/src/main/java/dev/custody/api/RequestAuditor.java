@@ -3,6 +3,7 @@ package dev.custody.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.atomic.AtomicReference;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.GroupRecoveryView;
@@ -63,10 +64,7 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
                 AuditEvent.STARTED,
                 describeRequest(context, body));
         LOG.info("request action={} actor={} request_id={}", action, event.actor(), event.requestId());
-        // A route that is served without a quorum cannot wait for the trail, which needs one.
-        Consumer<String> recordOutcome = route.servedWhileStarting()
-                ? outcome -> trail.submitEvents(List.of(event.withOutcome(outcome)), () -> {})
-                : trail.recordEvent(event);
+        Consumer<String> recordOutcome = route.servedWhileStarting() ? deferEvent(call, event) : trail.recordEvent(event);
         try {
             runOnce(route, context, body.requestId() == null ? context.header(RequestHeaders.REQUEST_ID) : requestId);
         } catch (Exception failure) {
@@ -106,6 +104,19 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
         RefusalReason reason = result.reason();
         String prefix = reason == null ? "" : reason.name().toLowerCase(Locale.ROOT) + ": ";
         return AuditEvent.formatDetail(prefix + result.message(), MAX_DETAIL_LENGTH);
+    }
+
+    /** A route that is served without a quorum cannot wait for the trail, which needs one. It stores the event once it has one. */
+    private Consumer<String> deferEvent(ApiCall call, AuditEvent event) {
+        var latestEvent = new AtomicReference<>(event);
+        call.setAuditRecorder(() -> {
+            var _ = trail.recordEvent(requireNonNull(latestEvent.get()));
+        });
+        return outcome -> {
+            AuditEvent finished = event.withOutcome(outcome);
+            latestEvent.set(finished);
+            trail.submitEvents(List.of(finished), () -> {});
+        };
     }
 
     /** {@code suppliedId} is null if the client has given the request no ID. A job's ID does not identify a request about that job. */

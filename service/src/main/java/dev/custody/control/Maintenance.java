@@ -65,7 +65,7 @@ public interface Maintenance {
      */
     List<String> listStallingNodes(List<Placement> placements);
 
-    /** Returns the cause and the next step for each draining node whose remaining replicas have no target with space. */
+    /** Returns the cause and the next step for each draining node whose remaining replicas have no running target with space. */
     Map<String, String> describeBlockedDrains();
 
     /**
@@ -95,11 +95,13 @@ public interface Maintenance {
      * @param statedNodes nodes of the region, which the recovered configuration may lack
      * @param lostMembers those of a dry run's result; it is refused if any other member has stopped answering since
      * @param confirmedRisk unless null, the message of that result; it is refused if the present one differs
+     * @param recordAuditEvent runs once there is a quorum and before any group resumes, perhaps after this call and repeatedly
      */
     RegionRecoveryResult recoverRegion(
             String requestId,
             List<String> lostMembers,
             List<String> statedNodes,
             @Nullable String confirmedRisk,
-            boolean dryRun);
+            boolean dryRun,
+            Runnable recordAuditEvent);
 }

@@ -30,7 +30,7 @@ final class RecoveryNodeList {
             @Stored("confirmed") boolean confirmed,
             @Stored("statedNodes") List<String> statedNodes) {}
 
-    private record Order(String requestId, List<String> statedNodes, long expiryNanos) {}
+    private record Order(String requestId, List<String> statedNodes, Runnable recordAuditEvent, long expiryNanos) {}
 
     private final CuratorFramework curator;
     private final RegionCaches caches;
@@ -57,8 +57,8 @@ final class RecoveryNodeList {
         return generation == 0 || (entry != null && entry.confirmed());
     }
 
-    void recordOrder(String requestId, List<String> statedNodes) {
-        pendingOrder.set(new Order(requestId, statedNodes, System.nanoTime() + ORDER_TIMEOUT.toNanos()));
+    void recordOrder(String requestId, List<String> statedNodes, Runnable recordAuditEvent) {
+        pendingOrder.set(new Order(requestId, statedNodes, recordAuditEvent, System.nanoTime() + ORDER_TIMEOUT.toNanos()));
     }
 
     /** Belongs to the transaction that creates the generation's recovery ID. */
@@ -76,7 +76,7 @@ final class RecoveryNodeList {
             StoreClient.tryWrite(() ->
                     curator.create().forPath(formatPath(generation), CBOR.encode(new Entry(true, List.of()))));
             if (order != null && System.nanoTime() - order.expiryNanos() < 0) {
-                confirmNodes(generation, order.requestId(), order.statedNodes());
+                confirmNodes(generation, order.requestId(), order.statedNodes(), order.recordAuditEvent());
             }
         }
         pendingOrder.compareAndSet(order, null);
@@ -89,7 +89,9 @@ final class RecoveryNodeList {
                 && CBOR.decode(curator.getData().forPath(path), Long.class) != generation);
     }
 
-    void confirmNodes(long generation, String requestId, Collection<String> statedNodes) {
+    /** {@code recordAuditEvent} runs first, so that no group resumes before the audit trail has the request. */
+    void confirmNodes(long generation, String requestId, Collection<String> statedNodes, Runnable recordAuditEvent) {
+        recordAuditEvent.run();
         StoreClient.tryWrite(() -> curator.create()
                 .creatingParentsIfNeeded()
                 .forPath(formatRequestPath(requestId), CBOR.encode(generation)));

@@ -229,7 +229,9 @@ record ZooKeeperMaintenance(
             if (LoadTable.isCandidate(node)) {
                 continue;
             }
-            List<String> targetNames = listFullTargets(node.name());
+            List<Placement> leavingPlacements = listLeavingPlacements(node.name());
+            List<String> targetNames = listFullTargets(leavingPlacements);
+            List<String> stoppedNames = listStoppedTargets(leavingPlacements, nodes);
             if (!targetNames.isEmpty()) {
                 descriptions.put(
                         node.name(),
@@ -240,6 +242,11 @@ record ZooKeeperMaintenance(
                         node.name(),
                         "no other running storage node has space for %d of its replicas%s. Next: free space, or add or start a storage node"
                                 .formatted(node.replicaCount(), describeKeptTargets(node.name())));
+            } else if (!stoppedNames.isEmpty()) {
+                descriptions.put(
+                        node.name(),
+                        "copies of its replicas wait for %s to return. Next: start the nodes that are down, or end their maintenance, so that they are replaced after repair_delay"
+                                .formatted(NameLists.abbreviateNames(stoppedNames)));
             }
         }
         return descriptions;
@@ -257,12 +264,27 @@ record ZooKeeperMaintenance(
                         .formatted(NameLists.abbreviateNames(holderNames));
     }
 
-    /** Lists the chosen targets that lack the space for a group which is leaving {@code nodeName}. */
-    private List<String> listFullTargets(String nodeName) {
-        List<Placement> placements = caches.listPlacements().stream()
+    /** Lists the groups that have a successor for {@code nodeName}, and still hold its copy. */
+    private List<Placement> listLeavingPlacements(String nodeName) {
+        return caches.listPlacements().stream()
                 .filter(placement -> !placement.replicas().contains(nodeName)
                         && placement.listHolders().contains(nodeName))
                 .toList();
+    }
+
+    /** Lists the nodes that are down, and that must catch up in one of {@code placements}. */
+    private static List<String> listStoppedTargets(List<Placement> placements, List<NodeStatus> nodes) {
+        return nodes.stream()
+                .filter(node -> !node.live())
+                .map(NodeStatus::name)
+                .filter(name -> placements.stream()
+                        .anyMatch(placement -> placement.replicas().contains(name) && !placement.hasMember(name)))
+                .sorted()
+                .toList();
+    }
+
+    /** Lists the chosen targets that lack the space for one of {@code placements}. */
+    private List<String> listFullTargets(List<Placement> placements) {
         return caches.collectWaitingCopies(placements).stream()
                 .map(WaitingCopy::nodeName)
                 .distinct()
@@ -330,9 +352,10 @@ record ZooKeeperMaintenance(
             List<String> lostMembers,
             List<String> statedNodes,
             @Nullable String confirmedRisk,
-            boolean dryRun) {
+            boolean dryRun,
+            Runnable recordAuditEvent) {
         if (fence.findConfirmedGeneration() != null && awaitsNodeList()) {
-            return confirmNodeList(requestId, statedNodes, confirmedRisk, dryRun);
+            return confirmNodeList(requestId, statedNodes, confirmedRisk, dryRun, recordAuditEvent);
         }
         EmbeddedMember localMember = ensembleAccess.localMember();
         if (localMember == null) {
@@ -354,7 +377,7 @@ record ZooKeeperMaintenance(
                 throw createRefusal(GroupRecoveryOrder.describeChangedRisk(plan.message()));
             }
             LOG.warn("an operator ordered a region recovery: {}", plan.message());
-            fence.getNodeList().recordOrder(requestId, statedNodes);
+            fence.getNodeList().recordOrder(requestId, statedNodes, recordAuditEvent);
             localMember.orderRecovery(plan.lostMembers());
         }
         return new RegionRecoveryResult(plan.lostMembers(), plan.message());
@@ -378,7 +401,7 @@ record ZooKeeperMaintenance(
 
     /** Completes a recovery whose order was lost with the node that took it. */
     private RegionRecoveryResult confirmNodeList(
-            String requestId, List<String> statedNodes, @Nullable String confirmedRisk, boolean dryRun) {
+            String requestId, List<String> statedNodes, @Nullable String confirmedRisk, boolean dryRun, Runnable recordAuditEvent) {
         if (fence.getNodeList().hasConfirmedOtherGeneration(fence.getGeneration(), requestId)) {
             throw createRefusal(
                     RecoveryPlan.describeRepeat(caches.getRegionState().name(), requestId));
@@ -391,7 +414,7 @@ record ZooKeeperMaintenance(
             if (confirmedRisk != null && !confirmedRisk.equals(message)) {
                 throw createRefusal(GroupRecoveryOrder.describeChangedRisk(message));
             }
-            fence.getNodeList().confirmNodes(fence.getGeneration(), requestId, statedNodes);
+            fence.getNodeList().confirmNodes(fence.getGeneration(), requestId, statedNodes, recordAuditEvent);
         }
         return new RegionRecoveryResult(List.of(), message);
     }

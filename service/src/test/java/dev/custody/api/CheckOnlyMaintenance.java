@@ -71,7 +71,8 @@ record CheckOnlyMaintenance(Supplier<Integer> checkChange) implements Maintenanc
             List<String> lostMembers,
             List<String> statedNodes,
             String confirmedRisk,
-            boolean dryRun) {
+            boolean dryRun,
+            Runnable recordAuditEvent) {
         throw runCheck();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.custody.control.Maintenance.GroupRecoveryResult;
 import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.TestEnsemble;
@@ -58,7 +59,7 @@ class CatalogRollbackTest {
         assertThat(catalog.isNodeListConfirmed(1)).isFalse();
 
         assertThat(maintenance
-                        .recoverRegion("first", List.of(), List.of("n9"), null, false)
+                        .recoverRegion("first", List.of(), List.of("n9"), null, false, () -> {})
                         .message())
                 .contains("[n1, n2, n3, n9]");
 
@@ -70,13 +71,26 @@ class CatalogRollbackTest {
     }
 
     @Test
+    void confirmsNoNodeListBeforeTheAuditTrailHasTheRequest() throws Exception {
+        Maintenance maintenance = createMaintenance(region.startPairedNodes(1).getFirst());
+        recoverStore(maintenance);
+
+        assertThatThrownBy(() -> maintenance.recoverRegion("first", List.of(), List.of(), null, false, () -> {
+                    throw new RegionException(RegionException.Kind.UNAVAILABLE, "the event was not stored", null);
+                }))
+                .hasMessageContaining("the event was not stored");
+
+        assertThat(maintenance.getRecoveryStatus().awaitsNodeList()).isTrue();
+    }
+
+    @Test
     void repeatedRequestConfirmsNoLaterRecovery() throws Exception {
         Maintenance maintenance = createMaintenance(region.startPairedNodes(1).getFirst());
         recoverStore(maintenance);
-        maintenance.recoverRegion("first", List.of(), List.of(), null, false);
+        maintenance.recoverRegion("first", List.of(), List.of(), null, false, () -> {});
         recoverStore(maintenance);
 
-        assertThatThrownBy(() -> maintenance.recoverRegion("first", List.of(), List.of(), null, false))
+        assertThatThrownBy(() -> maintenance.recoverRegion("first", List.of(), List.of(), null, false, () -> {}))
                 .hasMessageContaining("request first has already recovered");
 
         assertThat(maintenance.getRecoveryStatus().awaitsNodeList()).isTrue();
@@ -91,6 +105,7 @@ class CatalogRollbackTest {
                 Supplier<Maintenance> maintenance = () -> node.createMaintenance(
                         new EnsembleAccess(members.getEnsemble(), members.getMember("a")),
                         (_, _) -> new CompletableFuture<>());
+                var isAudited = new AtomicBoolean();
                 members.stopMembers("a", "b", "c");
                 members.startMembers("a", "b");
                 await().atMost(TestEnsemble.TIMEOUT)
@@ -98,20 +113,21 @@ class CatalogRollbackTest {
                         .until(
                                 () -> maintenance
                                         .get()
-                                        .recoverRegion("first", List.of("c"), List.of("n9"), null, false),
+                                        .recoverRegion("first", List.of("c"), List.of("n9"), null, false, () -> isAudited.set(true)),
                                 _ -> true);
                 Catalog catalog = node.createCatalog(0, region.getLoops().getLoop(0));
                 await().atMost(TestEnsemble.TIMEOUT)
                         .until(() -> catalog.listStorageNodes().contains("n9"));
+                assertThat(isAudited).isTrue();
                 members.stopMembers("a", "b");
                 members.startMembers("a", "b");
                 await().atMost(TestEnsemble.TIMEOUT)
                         .ignoreExceptions()
                         .until(
-                                () -> maintenance.get().recoverRegion("second", List.of(), List.of(), null, true),
+                                () -> maintenance.get().recoverRegion("second", List.of(), List.of(), null, true, () -> {}),
                                 _ -> true);
 
-                assertThatThrownBy(() -> maintenance.get().recoverRegion("first", List.of("c"), List.of(), null, false))
+                assertThatThrownBy(() -> maintenance.get().recoverRegion("first", List.of("c"), List.of(), null, false, () -> {}))
                         .hasMessageContaining("request first has already recovered");
             }
         }

@@ -685,6 +685,23 @@ class MaintenanceTest {
     }
 
     @Test
+    void namesDrainWhoseChosenTargetHasStoppedForMaintenance() throws InterruptedException {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        createLedGroup(node);
+        ZooKeeperRegion target = region.startNode("n4");
+        Maintenance maintenance = createMaintenance(node);
+        maintenance.setDraining("n3", true, false);
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() -> node.findPlacement(GROUP_NAME).replicas().contains("n4"));
+        maintenance.setMaintenance("n4", Duration.ofHours(1), false);
+        assertThat(maintenance.describeBlockedDrains()).isEmpty();
+
+        stopNode(List.of(node, target), 1);
+
+        assertThat(maintenance.setDraining("n3", true, true).message()).contains("wait for n4", "Next: start");
+    }
+
+    @Test
     void refusesRegionRecoveryWhosePlanDiffersFromConfirmedOne(@TempDir Path directory) throws Exception {
         ZooKeeperRegion node = region.startNode("n1");
         try (var ensemble = new TestEnsemble(directory, "a", "b", "c")) {
@@ -694,21 +711,21 @@ class MaintenanceTest {
                     (_, _) -> new CompletableFuture<>());
             Maintenance.RegionRecoveryResult plan = await().atMost(TestEnsemble.TIMEOUT)
                     .ignoreExceptions()
-                    .until(() -> maintenance.recoverRegion("first", List.of(), List.of(), null, true), _ -> true);
+                    .until(() -> maintenance.recoverRegion("first", List.of(), List.of(), null, true, () -> {}), _ -> true);
 
             assertThatThrownBy(() -> maintenance.recoverRegion(
                             "first",
                             plan.lostMembers(),
                             List.of(),
                             "region north continues from the configuration on a",
-                            false))
+                            false, () -> {}))
                     .hasMessageContainingAll("the risk has changed", "starts anew");
 
             await().atMost(TestEnsemble.TIMEOUT)
                     .ignoreExceptions()
                     .until(
                             () -> maintenance.recoverRegion(
-                                    "first", plan.lostMembers(), List.of(), plan.message(), false),
+                                    "first", plan.lostMembers(), List.of(), plan.message(), false, () -> {}),
                             plan::equals);
             ensemble.awaitServing();
         }
