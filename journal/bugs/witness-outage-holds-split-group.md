@@ -6,4 +6,4 @@
 - **Fix.** An active peer grants one where the witness would: its only epoch since it was standby comes from an operator, and it knows of no revocation that it has not waived. The first condition is in the group's log, and keeps `SINGLE_WRITER`.
 - **Rejected.** The revocation alone as the condition. A new primary's copy of the witness's record can be outdated.
 - **Tests.** `WitnessOutageTest.lossOfWitnessHoldsNoWriteAfterOperatorsTakeover` (expected to fail before), and `automaticTakeoverKeepsWritesHeldWithoutWitness`.
-- **Cost.** None. After a second takeover or a restore in south, the older side still needs the witness.
+- **Cost.** None. A second takeover or a restore in south needed [another fix](witness-outage-after-second-takeover.md).

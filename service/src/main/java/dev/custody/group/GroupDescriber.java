@@ -22,7 +22,6 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
-import dev.custody.model.Protection;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -67,7 +66,7 @@ record GroupDescriber(
                 custody.current().state(),
                 custody.current().epoch(),
                 custody.splitBrainRisk(),
-                describeProtection(),
+                mirror.describeProtection(),
                 stallDetector.findStall(),
                 mirror.computeLagSeconds(),
                 ageSeconds,
@@ -132,14 +131,6 @@ record GroupDescriber(
                 context.getCommitted().getLogIndex(),
                 context.getLog().listRepairs(),
                 deletedPointIds);
-    }
-
-    /** The RPO is held while a disk is copied, but a takeover would lack that disk until its completion is mirrored. */
-    private Protection describeProtection() {
-        Protection protection = mirror.computeProtection();
-        boolean hasIncompleteDisk = context.getCommitted().getChain().listLayouts().stream()
-                .anyMatch(layout -> layout.incompleteDisks() != null);
-        return protection == Protection.PROTECTED && hasIncompleteDisk ? Protection.SEEDING : protection;
     }
 
     private ChangeSize addUncopiedData(ChangeSize size) {

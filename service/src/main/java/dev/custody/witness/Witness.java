@@ -1,5 +1,6 @@
 package dev.custody.witness;
 
+import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +18,6 @@ public final class Witness {
 
     /** What this run knows of one region, under the record's settings. */
     private static final class Contact {
-        final long creationMillis;
-
         @Nullable
         Long lastRequestMillis;
 
@@ -27,17 +26,12 @@ public final class Witness {
 
         boolean hasSentCopy;
 
+        /** Until its first lease from this run, the region could not take over, however long its peer wrote. */
+        @Nullable
+        Long firstGrantMillis;
+
         /** Whether this run has revoked the region, and has granted it no lease since. */
         boolean isRevoked;
-
-        Contact(long nowMillis) {
-            creationMillis = nowMillis;
-        }
-
-        /** An earlier run may have heard a region that this one has not. */
-        long getLatestPossibleRequestMillis() {
-            return lastRequestMillis == null ? creationMillis : lastRequestMillis;
-        }
 
         void recordRequest(long nowMillis) {
             if (lastRequestMillis == null || nowMillis - lastRequestMillis > MAX_REQUEST_GAP_MILLIS) {
@@ -64,21 +58,23 @@ public final class Witness {
     public WitnessReply handleRequest(WitnessRequest request, long nowMillis) {
         String refusal = findRefusal(request);
         if (refusal != null) {
-            return new WitnessReply(bootId, record, false, false, refusal, null, null);
+            return new WitnessReply(bootId, record, false, false, refusal, null);
         }
         RegionWitness stored = request.stored();
         if (stored.getSettingsVersion() > record.settingsVersion()) {
             contacts.clear();
         }
         updateRecord(record.mergeWith(stored.record()));
-        Contact sender = contacts.computeIfAbsent(request.region(), _ -> new Contact(nowMillis));
-        Contact peer = contacts.computeIfAbsent(request.peerRegion(), _ -> new Contact(nowMillis));
+        Contact sender = contacts.computeIfAbsent(request.region(), _ -> new Contact());
+        Contact peer = contacts.computeIfAbsent(request.peerRegion(), _ -> new Contact());
         sender.recordRequest(nowMillis);
         sender.hasSentCopy |= stored.bootId() == bootId;
         if (!sender.hasSentCopy || !(peer.hasSentCopy || stored.resetBootId() == bootId)) {
-            return new WitnessReply(bootId, record, false, false, null, null, null);
+            return new WitnessReply(bootId, record, false, false, null, null);
         }
         sender.isRevoked = false;
+        long firstGrantMillis = Objects.requireNonNullElse(sender.firstGrantMillis, nowMillis);
+        sender.firstGrantMillis = firstGrantMillis;
         if (showsLinkHasReturned(request)) {
             updateRecord(record.clearRevokedRegion());
         }
@@ -90,15 +86,13 @@ public final class Witness {
         }
         boolean isRevocationStored =
                 stored.record().getRevocation(request.peerRegion()) == record.getRevocation(request.peerRegion());
-        boolean asksSilence = request.asksPeerSilence() != null;
         return new WitnessReply(
                 bootId,
                 record,
                 true,
                 peer.isRevoked && isRevocationStored,
                 null,
-                asksSilence ? nowMillis - peer.getLatestPossibleRequestMillis() : null,
-                asksSilence ? measureSilenceMillis(peer, sender, nowMillis) : null);
+                request.asksPeerSilence() != null ? Math.min(measureSilenceMillis(peer, sender, nowMillis), nowMillis - firstGrantMillis) : null);
     }
 
     private @Nullable String findRefusal(WitnessRequest request) {

@@ -31,15 +31,14 @@ public final class WitnessAgent {
      * The last reply that granted a lease.
      *
      * @param peerRevocation 0 unless the reply allows a takeover
-     * @param peerContactMillis the witness has not heard the peer after this time; null if it did not say
-     * @param observationStartMillis since this time, it has heard this region without a gap, and not the peer
+     * @param observationStartMillis since this time, the witness has served this region without a gap, and not heard the peer; null if
+     *     it did not say
      */
     private record Lease(
             long settingsVersion,
             long revocation,
             long peerRevocation,
             long endMillis,
-            @Nullable Long peerContactMillis,
             @Nullable Long observationStartMillis) {}
 
     private final EventLoop loop;
@@ -118,17 +117,16 @@ public final class WitnessAgent {
     }
 
     /**
-     * Returns the monotonic time after which the witness has not heard the peer, or null. The next renewals ask for it.
-     *
-     * @param needsObservation excludes any time in which the witness has not heard this region either
+     * Returns the monotonic time since which the witness has served this region and not heard the peer, or null. The next renewals ask
+     * for it. Before that time the peer may have written, even with {@code on_isolation: hold}, which an operator can suspend.
      */
-    public @Nullable Long findPeerContactMillis(long nowMillis, boolean needsObservation) {
+    public @Nullable Long findPeerContactMillis(long nowMillis) {
         silenceQueryEndMillis = nowMillis + Leases.HOLDER_MILLIS;
         Lease current = lease;
         if (current == null || nowMillis >= current.endMillis()) {
             return null;
         }
-        return needsObservation ? current.observationStartMillis() : current.peerContactMillis();
+        return current.observationStartMillis();
     }
 
     public WitnessStatus getStatus() {
@@ -198,7 +196,6 @@ public final class WitnessAgent {
                     record.getRevocation(request.region()),
                     reply.isPeerRevoked() ? record.getRevocation(request.peerRegion()) : 0,
                     requestMillis + Leases.HOLDER_MILLIS,
-                    toStartMillis(reply.peerSilenceMillis()),
                     toStartMillis(reply.observedSilenceMillis()));
         }
         RegionWitness merged = entry.mergeReply(reply);

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isPeerRevoked whether the requester has stored the peer's last revocation, and no lease has followed it
  * @param refusal why the witness does not serve the requester at all
- * @param peerSilenceMillis a lower bound on the time since the peer's last request; null unless the request asked for it
- * @param observedSilenceMillis the end of that time in which the witness has heard the requester without a gap
+ * @param observedSilenceMillis for how long the witness has served the requester without a gap, and not heard the peer; null unless the
+ *     request asked for it
  */
 public record WitnessReply(
         @Stored("bootId") long bootId,
@@ -19,7 +19,6 @@ public record WitnessReply(
         @Stored("grantsLease") boolean grantsLease,
         @Stored("isPeerRevoked") boolean isPeerRevoked,
         @Stored("refusal") @Nullable String refusal,
-        @Stored("peerSilenceMillis") @Nullable Long peerSilenceMillis,
         @Stored("observedSilenceMillis") @Nullable Long observedSilenceMillis) {
     public WitnessReply {
         requireNonNull(record, "record");

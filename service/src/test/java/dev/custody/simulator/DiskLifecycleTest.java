@@ -2,6 +2,7 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.model.CustodyState;
 import dev.custody.gateway.AttachResult;
 import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.DiskError;
@@ -194,6 +195,32 @@ final class DiskLifecycleTest {
         south.forceTakeover(groupName);
         new ModelDisk(south, new ExportName(groupName, KEPT_NAME, null, null), empty.copyContent()).checkAll();
         new ModelDisk(south, new ExportName(groupName, "x", null, null), copy.copyContent()).checkAll();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, STANDBY", "true, ACTIVE"})
+    void takesOverAutomaticallyOnlyOnceTheCopyIsMirrored(boolean completesCopy, CustodyState expectedState) {
+        disk.writeDenseRange(0, DISK_BYTES / 2);
+        String backupId = BackupFixture.completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE)
+                .backupId();
+        List<ServerSpec> servers = createSpec("new", KEPT_NAME, "x").servers();
+        north.region().placeGroup("new");
+        blockCopies(true);
+        applySpec(
+                north,
+                new GroupSpec("new", 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), servers, 10_000L, true),
+                Map.of("x", new DiskSource(backupId, REMOVED_NAME)));
+        pair.scheduler.runFor(Duration.ofSeconds(40));
+        if (completesCopy) {
+            blockCopies(false);
+            pair.awaitMirrored(north, "new");
+            pair.scheduler.runFor(Duration.ofSeconds(2));
+        }
+
+        pair.cutLink();
+        pair.scheduler.runFor(Duration.ofSeconds(40));
+
+        assertThat(south.awaitStatus("new").state()).isEqualTo(expectedState);
     }
 
     /** Returns the group's empty disk, after some writes. A group of that name is deleted first. */

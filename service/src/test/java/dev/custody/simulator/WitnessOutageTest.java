@@ -45,7 +45,7 @@ final class WitnessOutageTest {
         sites.pair.awaitStatus(sites.pair.south, status -> status.state() == CustodyState.ACTIVE);
         long takeoverMillis = sites.getTimeMillis();
         if (isRepeatedByOperator) {
-            sites.pair.south.forceTakeover(GROUP_NAME);
+            sites.pair.runJob(sites.pair.south, JobAction.TAKEOVER);
         }
 
         sites.witness.getLoop().kill();
@@ -57,7 +57,7 @@ final class WitnessOutageTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"CONTINUE, 120, STANDBY", "CONTINUE, 20, ACTIVE", "HOLD, 120, ACTIVE"})
+    @CsvSource({"CONTINUE, 120, STANDBY", "CONTINUE, 20, ACTIVE", "HOLD, 120, STANDBY", "HOLD, 20, ACTIVE"})
     void takesOverAfterOutageOfWitnessAndLinkOnlyWithinTheLimit(
             OnIsolation onIsolation, int outageSeconds, CustodyState expectedState) {
         var sites = new WitnessFixture(1, Duration.ofSeconds(30), onIsolation);
@@ -73,6 +73,23 @@ final class WitnessOutageTest {
             assertThat(sites.pair.south.awaitStatus(GROUP_NAME).peer().takeoverLossSeconds())
                     .isGreaterThanOrEqualTo(outageSeconds);
         }
+    }
+
+    @Test
+    void leavesTheTakeoverToAnOperatorAfterThePeerHasSuspendedItsHold() {
+        var sites = new WitnessFixture(1, Duration.ofSeconds(30), OnIsolation.HOLD);
+        sites.isolateNorth();
+        sites.witness.cutPath("south");
+        sites.runFor(15);
+        sites.pair.runJob(sites.pair.north, JobAction.TAKEOVER);
+        long resumeMillis = sites.getTimeMillis();
+        sites.runFor(120);
+        assertThat(sites.northWriter.measureLongestGapMillis(resumeMillis)).isLessThan(5_000);
+
+        sites.witness.healPath("south");
+        sites.runFor(40);
+
+        assertThat(sites.getSouthState()).isEqualTo(CustodyState.STANDBY);
     }
 
     /** The delays cover the interval at which an idle group is advanced. */
@@ -93,10 +110,13 @@ final class WitnessOutageTest {
         assertThat(sites.pair.north.awaitStatus(GROUP_NAME).writeRestriction()).isEqualTo(WriteRestriction.NONE);
     }
 
-    @Test
-    void lossOfWitnessHoldsNoWriteAfterOperatorsTakeover() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void lossOfWitnessHoldsNoWriteAfterOperatorsTakeover(int takeoverCount) {
         var sites = new WitnessFixture(1, Duration.ofMinutes(10), OnIsolation.HOLD);
-        sites.pair.runJob(sites.pair.south, JobAction.TAKEOVER);
+        for (int index = 0; index < takeoverCount; index++) {
+            sites.pair.runJob(sites.pair.south, JobAction.TAKEOVER);
+        }
         sites.runFor(12);
         long lossMillis = sites.getTimeMillis();
 
@@ -104,5 +124,20 @@ final class WitnessOutageTest {
         sites.runFor(28);
 
         assertThat(sites.northWriter.measureLongestGapMillis(lossMillis)).isLessThan(1_000);
+    }
+
+    @Test
+    void lossOfWitnessHoldsNoWriteAfterATakeoverInEachRegion() {
+        var sites = new WitnessFixture(1, Duration.ofMinutes(10), OnIsolation.HOLD);
+        sites.pair.runJob(sites.pair.south, JobAction.TAKEOVER);
+        sites.pair.runJob(sites.pair.north, JobAction.TAKEOVER);
+        sites.runFor(12);
+        long lossMillis = sites.getTimeMillis();
+
+        sites.witness.getLoop().kill();
+        sites.runFor(28);
+
+        assertThat(sites.northWriter.measureLongestGapMillis(lossMillis)).isLessThan(1_000);
+        assertThat(sites.southWriter.measureLongestGapMillis(lossMillis)).isLessThan(1_000);
     }
 }

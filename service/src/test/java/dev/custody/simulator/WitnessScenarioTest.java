@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.CustodyState;
@@ -384,18 +385,25 @@ final class WitnessScenarioTest {
         assertThat(sites.witness.getRecord().revokedRegion()).isNull();
     }
 
-    @Test
-    void restartedWitnessAllowsATakeoverFromALostRegionOnlyAfterAReset() {
+    /** The witness cannot tell whether north has written until the reset, so all that time counts as lost. */
+    @ParameterizedTest
+    @CsvSource({"40, ACTIVE", "90, STANDBY"})
+    void restartedWitnessAllowsATakeoverFromALostRegionOnlyAfterAReset(int outageSeconds, CustodyState expectedState) {
         startSites(PERIOD, OnIsolation.HOLD);
         pair.north.region().listNodes().forEach(SimulatedNode::crash);
         sites.witness.restartProcess();
-        sites.runFor(90);
+        sites.runFor(outageSeconds);
         assertThat(sites.getSouthState()).isEqualTo(CustodyState.STANDBY);
 
         pair.south.region().getWitnessStore().updateEntry(RegionWitness::allowReset);
         sites.runFor(10);
 
-        assertThat(sites.getSouthState()).isEqualTo(CustodyState.ACTIVE);
+        assertThat(sites.getSouthState()).isEqualTo(expectedState);
+        if (expectedState == CustodyState.STANDBY) {
+            sites.runFor(10);
+            assertThat(pair.south.awaitStatus(GROUP_NAME).peer().takeoverLossSeconds())
+                    .isGreaterThanOrEqualTo(outageSeconds);
+        }
     }
 
     @Test

@@ -421,6 +421,14 @@ public final class GroupMirror {
         return assessProtection(false).protection();
     }
 
+    /** The RPO is held while a disk is copied, but a takeover would lack that disk until its completion is mirrored. */
+    public Protection describeProtection() {
+        Protection protection = computeProtection();
+        boolean hasIncompleteDisk = context.getCommitted().getChain().listLayouts().stream()
+                .anyMatch(layout -> layout.incompleteDisks() != null);
+        return protection == Protection.PROTECTED && hasIncompleteDisk ? Protection.SEEDING : protection;
+    }
+
     /** A standby that is about to take over by itself does not count as answering. */
     ProtectionRules.Assessment assessProtection(boolean isPacing) {
         PeerContact.State contactState = contact.classifyContact();

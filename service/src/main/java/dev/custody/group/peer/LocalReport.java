@@ -61,7 +61,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 state.getCustody().epochFloor(),
                 state.getWitnessTerms(),
                 peer == null ? 0 : peer.witnessTerms().settingsVersion(),
-                mirror.computeProtection() == Protection.PROTECTED,
+                mirror.describeProtection() == Protection.PROTECTED,
                 isTakeoverPending(),
                 mirror.getReceiver().hasSpace(),
                 mirror.getReceiver().computeMaxFreeingDeltaBytes() > 0,
@@ -94,7 +94,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
         Retained mirrored = state.getMirroredSnapshot();
         return new PeerReport(
                 context.buildPeerRecord(),
-                mirror.computeProtection(),
+                mirror.describeProtection(),
                 staging == null ? null : staging.delta().targetId(),
                 staging == null ? 0 : staging.endAddress(),
                 staging == null ? 0 : countStagedBytes(state, staging),

@@ -1,5 +1,6 @@
 package dev.custody.group.peer;
 
+import dev.custody.custody.CustodyRecord;
 import dev.custody.custody.PeerRecord;
 import dev.custody.custody.RegionCustody;
 import dev.custody.custody.WitnessTerms;
@@ -88,16 +89,29 @@ public final class StandbyLease {
         return channel.findReachablePeer() != null && (custody.current().isStandby() || isOperatorsTakeover(custody));
     }
 
-    /** The peer keeps its lease at the witness through such a takeover, unless it was revoked. An earlier epoch may have been automatic. */
+    /** The peer keeps its lease at the witness through such a takeover, unless it was revoked. */
     private boolean isOperatorsTakeover(RegionCustody custody) {
-        return custody.heldEpochs().size() == 1
-                && !custody.current().isAutomaticTakeover()
-                && custody.current().isActive()
+        return custody.current().isActive()
+                && isFirstEpochByOperator(custody)
                 && context.getWitness()
                                 .getSettings()
                                 .record()
                                 .getRevocation(context.getRegions().peerRegion())
                         <= getTerms().waivedRevocation();
+    }
+
+    /** Only a standby takes over automatically, so no later epoch is automatic. False if the history has dropped the first. */
+    private boolean isFirstEpochByOperator(RegionCustody custody) {
+        if (custody.heldEpochs().size() <= 1) {
+            return custody.heldEpochs().size() == 1 && !custody.current().isAutomaticTakeover();
+        }
+        long firstEpoch = custody.heldEpochs().getFirst();
+        return context.getProposed().listHistory().stream()
+                .filter(event -> event.epoch() == firstEpoch)
+                .findFirst()
+                .filter(event -> event.action().equals("takeover") || event.action().equals("create"))
+                .filter(event -> !event.requestId().startsWith(CustodyRecord.AUTOMATIC_REQUEST_ID_PREFIX))
+                .isPresent();
     }
 
     private WitnessTerms getTerms() {

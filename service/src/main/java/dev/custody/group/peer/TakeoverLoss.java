@@ -4,7 +4,6 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.PeerChannel;
-import dev.custody.model.GroupSpec;
 import dev.custody.witness.Leases;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +54,7 @@ public final class TakeoverLoss {
         if (limitMillis == null) {
             return true;
         }
-        Long contactMillis = findPeerContactMillis(nowMillis);
+        Long contactMillis = context.getWitness().findPeerContactMillis(nowMillis);
         long silenceMillis = contactMillis == null ? Leases.HOLDER_MILLIS : nowMillis - contactMillis;
         return completeness.measureConfirmedAgeMillis() - silenceMillis <= limitMillis;
     }
@@ -68,19 +67,12 @@ public final class TakeoverLoss {
             return null;
         }
         long nowMillis = context.getLoop().getMonotonicMillis();
-        Long contactMillis = findPeerContactMillis(nowMillis);
+        Long contactMillis = context.getWitness().findPeerContactMillis(nowMillis);
         if (contactMillis == null || nowMillis - contactMillis < Leases.GRANTOR_MILLIS) {
             return null;
         }
         long lossMillis = completeness.measureConfirmedAgeMillis() - (nowMillis - contactMillis);
         return lossMillis > limitMillis ? lossMillis / 1000.0 : null;
-    }
-
-    /** Only {@code on_isolation: hold} stops the peer's writes while the witness hears neither region. */
-    private @Nullable Long findPeerContactMillis(long nowMillis) {
-        Layout layout = context.getProposed().getChain().getLayout();
-        boolean holdsWrites = layout != null && layout.spec().onIsolation() == GroupSpec.OnIsolation.HOLD;
-        return context.getWitness().findPeerContactMillis(nowMillis, !holdsWrites);
     }
 
     /** Returns null unless the pair has a witness, and this standby may take over automatically. */
