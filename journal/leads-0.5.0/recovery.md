@@ -20,21 +20,25 @@ Model testers noted these, and a model developer examined them. "By reading" mea
 | A forward step of the wall clock inflates lag and age | True by reading, and not changed: `WriteTimes` takes the earlier of two clocks, so both figures stay upper bounds. It ends with the next delta |
 | `protected` at an age above the RPO | Fixed earlier: `protected-status-exceeds-rpo.md` |
 | Nodes are stopped in turn, one does not return, and its groups need `--accept-data-loss` | True by reading, and not changed: nothing is lost, and one disk cannot show that it is current. A stored mark of a clean stop would be on an old disk too. `region stop` avoids it |
-| The audit trail can lack `region recover` | True by reading, not reproduced and not fixed: the event waits in memory until 0.5 s after the quorum. The node's log has it, and the manual says so |
-| A branch of a later epoch, a seal and a forced takeover give a lower epoch | By reading, the new epoch is above every one that a report has shown, as in any cut. The order of the points' lineage was not examined |
+| The audit trail can lack `region recover` | Fixed: `audit-trail-lacks-region-recovery.md` |
+| A branch of a later epoch, a seal and a forced takeover give a lower epoch | Refuted by test: a branch's transfer starts only after the answer to the report of its epoch, so the lineage ascends. `PointLineageTest.ascendsBecauseASealAdoptsNoUnreportedEpoch` |
 | A replayed takeover of 0.3.0 sets `isHoldSuspended` on only some replicas | By reading, it matters only under `hold`, which 0.3.0 lacks, and the next report of a following peer clears it on all. Not run |
 | A forgotten group shares term 1 with an old log | Fixed earlier: `forgotten-group-loses-only-copy.md` |
 | Two nodes each store a failover before the fence | Fixed earlier: `failover-before-fence-overwrites-newest-copy.md` |
 | A hung disk starts no repair beside a maintenance, or takes its replica back | Fixed earlier: `hung-disk-blocks-second-copy.md`; by reading, such a node is not live for any rule. A merely failing disk can take its replica back |
 | A drained node that has restarted is not used for a catch-up | True by reading, and not changed: a draining node receives no replica, and `node drain --cancel` allows it |
-| A drain's target has a failing disk, or stops for a maintenance | The first is refuted by reading: such a target only ranks last. The second was not examined |
+| A drain's target has a failing disk, or stops for a maintenance | The first is refuted by reading: such a target only ranks last. The second is fixed: `drain-waits-for-stopped-target-silently.md` |
 | A `region stop` whose reply is lost acts again | Fixed earlier: `region-stop-acts-twice.md` |
 | Replicas of forgotten groups are never reported | Fixed earlier: `forgotten-group-loses-only-copy.md` |
 | Three emptied replicas count as two copies | Fixed earlier: `emptied-replicas-count-as-in-sync.md` |
 | A wrong MTU on ZooKeeper's leader | Fixed earlier: `zookeeper-leader-with-wrong-mtu.md` |
-| A slow link with a shallow queue or a policer counts as a cut | Not examined beyond `slow-link-counts-as-cut.md` |
-| All three standby replicas stall for 3 s, or all their disks are slow, and `cut` is logged | Not examined. A standby that cannot answer is a cut by design |
+| A slow link with a shallow queue or a policer counts as a cut | Not reproduced on real processes at 2 Mb/s, in one run each of 90 s: a queue of 256 KB with 3 and with 12 groups, and one of 16 KB with an MTU of 1,500. None logged a suspension, and the highest lag was 57.6 s. The last used only a fifth of the rate |
+| All three standby replicas stall for 3 s, or all their disks are slow, and `cut` is logged | Refuted by test, `SlowStandbyTest`: the suspension of a stall ends by itself, also with syncs of 10 s, and syncs of 5 s begin none. With syncs of 15 s or more, all nodes repeatedly find their disks hung. That standby has no quorum, and is a cut by design until its disks recover |
 | After an operator's takeover, losing the witness holds the other side | Fixed earlier: `witness-outage-holds-split-group.md` |
+| After two takeovers by an operator, losing the witness holds the other side | Fixed: `witness-outage-after-second-takeover.md` |
+| An automatic takeover of a group whose `from:` disk is incomplete | Fixed: `automatic-takeover-of-seeding-group.md` |
+| An automatic takeover passes its limit after a suspended hold or a `witness reset` | Fixed: `takeover-after-suspended-hold-or-reset.md` |
+| The same, when an isolated region writes while the standby's group is unavailable | True by reading, not run and not fixed. It is a suspected row of the known issues |
 | A revocation outlasts its resync | Fixed earlier: `ended-revocation-blocks-takeover.md` |
 | A `report` group keeps a hidden `cut` | Fixed earlier: `report-group-hides-cut.md` |
 | A cut within 5 s of `region pair --witness` holds an idle `hold` group | Narrowed to one commit and round trip: `cut-after-witness-change-holds-idle-group.md` |

@@ -222,7 +222,12 @@ final class MaintenanceRoutes {
                     "region=%s, but this node belongs to region %s".formatted(request.region(), region.getName()));
         }
         Maintenance.RegionRecoveryResult result = maintenance.recoverRegion(
-                call.getRequestId(), request.lostMembers(), statedNodes, request.confirmedRisk(), dryRun, call.getAuditRecorder());
+                call.getRequestId(),
+                request.lostMembers(),
+                statedNodes,
+                request.confirmedRisk(),
+                dryRun,
+                call.getAuditRecorder());
         return new RegionRecoveryView(dryRun, result.lostMembers(), result.message());
     }
 

@@ -3,7 +3,6 @@ package dev.custody.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.atomic.AtomicReference;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.GroupRecoveryView;
@@ -22,6 +21,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -64,7 +64,8 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
                 AuditEvent.STARTED,
                 describeRequest(context, body));
         LOG.info("request action={} actor={} request_id={}", action, event.actor(), event.requestId());
-        Consumer<String> recordOutcome = route.servedWhileStarting() ? deferEvent(call, event) : trail.recordEvent(event);
+        Consumer<String> recordOutcome =
+                route.servedWhileStarting() ? deferEvent(call, event) : trail.recordEvent(event);
         try {
             runOnce(route, context, body.requestId() == null ? context.header(RequestHeaders.REQUEST_ID) : requestId);
         } catch (Exception failure) {

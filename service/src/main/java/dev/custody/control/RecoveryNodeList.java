@@ -58,7 +58,8 @@ final class RecoveryNodeList {
     }
 
     void recordOrder(String requestId, List<String> statedNodes, Runnable recordAuditEvent) {
-        pendingOrder.set(new Order(requestId, statedNodes, recordAuditEvent, System.nanoTime() + ORDER_TIMEOUT.toNanos()));
+        pendingOrder.set(
+                new Order(requestId, statedNodes, recordAuditEvent, System.nanoTime() + ORDER_TIMEOUT.toNanos()));
     }
 
     /** Belongs to the transaction that creates the generation's recovery ID. */

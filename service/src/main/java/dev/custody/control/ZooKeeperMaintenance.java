@@ -401,7 +401,11 @@ record ZooKeeperMaintenance(
 
     /** Completes a recovery whose order was lost with the node that took it. */
     private RegionRecoveryResult confirmNodeList(
-            String requestId, List<String> statedNodes, @Nullable String confirmedRisk, boolean dryRun, Runnable recordAuditEvent) {
+            String requestId,
+            List<String> statedNodes,
+            @Nullable String confirmedRisk,
+            boolean dryRun,
+            Runnable recordAuditEvent) {
         if (fence.getNodeList().hasConfirmedOtherGeneration(fence.getGeneration(), requestId)) {
             throw createRefusal(
                     RecoveryPlan.describeRepeat(caches.getRegionState().name(), requestId));

@@ -1,9 +1,9 @@
 package dev.custody.witness;
 
-import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +92,9 @@ public final class Witness {
                 true,
                 peer.isRevoked && isRevocationStored,
                 null,
-                request.asksPeerSilence() != null ? Math.min(measureSilenceMillis(peer, sender, nowMillis), nowMillis - firstGrantMillis) : null);
+                request.asksPeerSilence() != null
+                        ? Math.min(measureSilenceMillis(peer, sender, nowMillis), nowMillis - firstGrantMillis)
+                        : null);
     }
 
     private @Nullable String findRefusal(WitnessRequest request) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.custody.control.Maintenance.GroupRecoveryResult;
 import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.TestEnsemble;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,7 +113,13 @@ class CatalogRollbackTest {
                         .until(
                                 () -> maintenance
                                         .get()
-                                        .recoverRegion("first", List.of("c"), List.of("n9"), null, false, () -> isAudited.set(true)),
+                                        .recoverRegion(
+                                                "first",
+                                                List.of("c"),
+                                                List.of("n9"),
+                                                null,
+                                                false,
+                                                () -> isAudited.set(true)),
                                 _ -> true);
                 Catalog catalog = node.createCatalog(0, region.getLoops().getLoop(0));
                 await().atMost(TestEnsemble.TIMEOUT)
@@ -124,10 +130,14 @@ class CatalogRollbackTest {
                 await().atMost(TestEnsemble.TIMEOUT)
                         .ignoreExceptions()
                         .until(
-                                () -> maintenance.get().recoverRegion("second", List.of(), List.of(), null, true, () -> {}),
+                                () -> maintenance
+                                        .get()
+                                        .recoverRegion("second", List.of(), List.of(), null, true, () -> {}),
                                 _ -> true);
 
-                assertThatThrownBy(() -> maintenance.get().recoverRegion("first", List.of("c"), List.of(), null, false, () -> {}))
+                assertThatThrownBy(() -> maintenance
+                                .get()
+                                .recoverRegion("first", List.of("c"), List.of(), null, false, () -> {}))
                         .hasMessageContaining("request first has already recovered");
             }
         }

@@ -711,14 +711,17 @@ class MaintenanceTest {
                     (_, _) -> new CompletableFuture<>());
             Maintenance.RegionRecoveryResult plan = await().atMost(TestEnsemble.TIMEOUT)
                     .ignoreExceptions()
-                    .until(() -> maintenance.recoverRegion("first", List.of(), List.of(), null, true, () -> {}), _ -> true);
+                    .until(
+                            () -> maintenance.recoverRegion("first", List.of(), List.of(), null, true, () -> {}),
+                            _ -> true);
 
             assertThatThrownBy(() -> maintenance.recoverRegion(
                             "first",
                             plan.lostMembers(),
                             List.of(),
                             "region north continues from the configuration on a",
-                            false, () -> {}))
+                            false,
+                            () -> {}))
                     .hasMessageContainingAll("the risk has changed", "starts anew");
 
             await().atMost(TestEnsemble.TIMEOUT)

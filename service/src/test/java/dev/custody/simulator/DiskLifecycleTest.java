@@ -2,7 +2,6 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.model.CustodyState;
 import dev.custody.gateway.AttachResult;
 import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.DiskError;
@@ -13,6 +12,7 @@ import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
 import dev.custody.model.CommandResult;
+import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSource;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;

@@ -8,12 +8,17 @@ import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
 import dev.custody.model.CommandResult;
+import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.PointLineage;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.simulator.PointFixture.Point;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +40,52 @@ class PointLineageTest {
         south.forceTakeover(GROUP_NAME);
 
         assertThat(restoreCopy(south, point.timeMillis()).backupId()).isEqualTo(point.id());
+    }
+
+    /** South reaches epoch 4 while north's seal waits, and no report shows that. North's next epoch is 3. */
+    @Test
+    void ascendsBecauseASealAdoptsNoUnreportedEpoch() {
+        fixture.applySchedules();
+        fixture.disk.close();
+        pair.runJob(south, JobAction.TAKEOVER);
+        pair.writeBytes(south, Blocks.BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(40));
+        Set<Long> freshQueryIds = new HashSet<>();
+        var isAnswered = new AtomicBoolean();
+        pair.link.setDropFilter(message -> switch (message) {
+            case MirrorMessage.CustodyQuery query -> {
+                if (query.confirmTerm() && query.report().record().custody().epoch() == 1) {
+                    freshQueryIds.add(query.queryId());
+                }
+                yield query.report().record().custody().epoch() == 4;
+            }
+            case MirrorMessage.CustodyAnswer answer -> {
+                isAnswered.compareAndSet(false, freshQueryIds.contains(answer.queryId()));
+                yield answer.report().record().custody().epoch() == 4;
+            }
+            default -> false;
+        });
+        north.region()
+                .getNetwork()
+                .setDropFilter(message -> isAnswered.get() && PartialLinkFaultTest.carriesAppendAck(message));
+        north.operator().submitJob(JobAction.RESYNC, false, north.awaitStatus(GROUP_NAME));
+        pair.scheduler.runUntil("south answers the stand-down's query", isAnswered::get, Site.RECOVERY_TIMEOUT);
+        pair.writeBytes(south, Blocks.BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(3));
+        pair.runJob(south, JobAction.TAKEOVER);
+        completeJob(south, JobAction.CREATE_BACKUP, JobTarget.NONE);
+        pair.scheduler.runFor(Duration.ofSeconds(12));
+        pair.cutLink();
+        north.region().getNetwork().setDropFilter(_ -> false);
+        pair.awaitStatus(north, status -> status.state() == CustodyState.STANDBY);
+
+        north.forceTakeover(GROUP_NAME);
+
+        String pointId =
+                completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId();
+        assertThat(BackupFixture.findLabel(north, pointId).lineage().positions())
+                .extracting(PointLineage.Position::epoch)
+                .containsExactly(1L, 3L);
     }
 
     @Test

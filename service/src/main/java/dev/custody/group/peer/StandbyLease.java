@@ -109,7 +109,8 @@ public final class StandbyLease {
         return context.getProposed().listHistory().stream()
                 .filter(event -> event.epoch() == firstEpoch)
                 .findFirst()
-                .filter(event -> event.action().equals("takeover") || event.action().equals("create"))
+                .filter(event ->
+                        event.action().equals("takeover") || event.action().equals("create"))
                 .filter(event -> !event.requestId().startsWith(CustodyRecord.AUTOMATIC_REQUEST_ID_PREFIX))
                 .isPresent();
     }
