@@ -36,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the commands that delete or restore a backup submit. Unless a test changes it, both regions store the backup. */
 @Timeout(120)
@@ -103,6 +104,24 @@ class BackupChangeCommandsTest {
 
         assertThat(listSubmissions()).as(result.stderr()).hasSize(isRefused ? 0 : 2);
         assertThat(result.exitCode() == ExitCode.REFUSED).as(result.stderr()).isEqualTo(isRefused);
+    }
+
+    @Test
+    @ExpectedToFail(value = "south's copy looks like one that was held again", withExceptions = AssertionError.class)
+    void repeatsAnUnholdThatHasNotCrossedTheLink() {
+        for (FakeNode node : List.of(cluster.north, cluster.south)) {
+            ObjectNode copy = Json.MAPPER.valueToTree(
+                    ApiSamples.createBackup(BACKUP_ID, node == cluster.north ? "north" : "south"));
+            storeCopy(node, Json.MAPPER.convertValue(copy.put("held", node == cluster.south), BackupView.class));
+        }
+        ObjectNode firstJob = Json.MAPPER.valueToTree(
+                ApiSamples.createJob("north", JobAction.UNHOLD_BACKUP, null, Map.of(), createRow(BACKUP_ID, null)));
+        cluster.north.setHandler("/v1/jobs/repeat", _ -> firstJob.put("submit_time_millis", 1));
+        cluster.south.setHandler("/v1/jobs/repeat", _ -> new ApiError(ApiError.Code.UNKNOWN_JOB, "absent"));
+
+        FakeCluster.Result result = cluster.runCommand("backup unhold --created-by incident --yes --request-id repeat");
+
+        assertThat(result.exitCode()).as(result.stderr()).isNotEqualTo(ExitCode.REFUSED);
     }
 
     /** South missed the first attempt, whose only row is given. North has made the backup, and both copies are locked. */
