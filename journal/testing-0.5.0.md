@@ -81,7 +81,8 @@ Three new testers found 18 bugs: 8 losses, 3 escapes from the RPO, and 7 lesser 
 | Another rolling upgrade | 2,725 writes, 2,931 checks of backups | No violation. Two `hold` writers stalled for 15 s, on a busy machine |
 
 Four attackers of the next fixes found 13 more, of which 6 were regressions. The worst [spread an outdated block](bugs/image-replaces-only-intact-block.md), because a fix took equal checksums for proof of a version.
-Not attacked: the fixes of these finds. Only read: the fixes of hooks, start order, thinning, read errors other than that one, hung disks, old ZooKeeper media and single sign-on.
+A fifth attacked the fixes of these finds, and found [one more loss](bugs/failback-admits-fenced-client.md). The process tests found that [one fix](bugs/dead-connection-admits-peer-host.md) fenced rightful writers, which no attacker had seen.
+Only read: the fixes of hooks, start order, thinning, read errors other than that one, hung disks, old ZooKeeper media and single sign-on.
 
 ### The scripts of earlier releases' bugs
 

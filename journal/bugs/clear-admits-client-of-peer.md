@@ -7,6 +7,7 @@
 - **Rejected.** Using the peer's entries, which need no new message. Those of a killed node look open, so the clear after an ordinary outage would be refused.
 - **Test.** `StaleClientsTest.clearIsRefusedWhileAFencedClientIsConnectedInThePeer`, seen to fail without the fix.
 - **Cost.** Such a clear takes one more round trip, or 4 s if the link is up and the peer is silent. While both sides keep their guests on `GROUP/DISK`, it needs `--force`.
+- **Changed test.** `FlappingLinkIT` clears while the other side writes. It now repeats the clear with force for the groups with exactly this refusal. The check of the region's own clients comes first, so force hides none of those. A model that reviewed it asked that each such group also has a writer in the peer, which the test now checks.
 
 ## What an attack on this fix found
 

@@ -486,6 +486,7 @@ final class StaleClientsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "it looks like a client that is about to reconnect", withExceptions = AssertionError.class)
     void connectionThatEndedWithItsNodeDoesNotAdmitAClientOfTheOtherSide() {
         assertThat(new ClientConnection(north, 0, "192.0.2.1", "").isAttached()).isTrue();
         pair.restartRegion(north, _ -> {});
@@ -498,6 +499,19 @@ final class StaleClientsTest {
         pair.scheduler.runFor(Duration.ofSeconds(10));
 
         assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    void writerWhoseNodeFailedBeforeTheHealReconnectsFromASharedHost() {
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isNull();
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
+        north.region().listNodes().getFirst().crash();
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+
+        assertThat(new ClientConnection(north, 1, "192.0.2.1", "").writeByte(0)).isNull();
     }
 
     @Test
@@ -643,6 +657,25 @@ final class StaleClientsTest {
         active.clearAttachments(GROUP_NAME);
         assertThat(new ClientConnection(active, 0, "192.0.2.1", "").writeByte(0))
                 .isNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the active region does not report its fenced clients",
+            withExceptions = AssertionError.class)
+    void clientThatThePeerHasFencedCannotFollowAFailback() {
+        attachMirroredClient().closeSocket();
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        assertThat(new ClientConnection(south, 1, "192.0.2.2", "@2").writeByte(0))
+                .isNull();
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+        pair.awaitMirrored(south, GROUP_NAME);
+        north.clearAttachments(GROUP_NAME);
+        completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
+
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0))
+                .as("the write after the failback")
+                .isNotNull();
     }
 
     @Test

@@ -137,10 +137,27 @@ class FlappingLinkIT {
         });
         Scenario.runForEach(REGIONS, region -> Scenario.runForEach(groups, group -> group.recordTakeover(region)));
         // A loser's writers have stopped, but those whose gateway was killed could not send DISC.
-        Scenario.runForEach(
-                REGIONS, region -> scenario.runUntilDone(region, JobAction.CLEAR_ATTACHMENTS, groupNames, false));
+        Scenario.runForEach(REGIONS, this::clearAttachments);
         REGIONS.forEach(this::startLoads);
         loads.values().forEach(WriteLoad::waitForWrites);
+    }
+
+    /** The peer's writers keep running and never change regions, which only force can tell the clear. No other refusal may occur. */
+    private void clearAttachments(String region) {
+        List<JobView.Result> refusals =
+                scenario.runUntilDecided(region, JobAction.CLEAR_ATTACHMENTS, groupNames, false).stream()
+                        .filter(result -> result.outcome() != Outcome.DONE)
+                        .toList();
+        assertThat(refusals).allSatisfy(result -> {
+            assertThat(result.message()).contains("are still connected in %s, from".formatted(getPeerRegion(region)));
+            int partition = groupNames.indexOf(result.group()) / (GROUP_COUNT / PARTITION_COUNT);
+            assertThat(loads).containsKey(new LoadKey(getPeerRegion(region), partition));
+        });
+        scenario.runUntilDone(
+                region,
+                JobAction.CLEAR_ATTACHMENTS,
+                refusals.stream().map(JobView.Result::group).toList(),
+                true);
     }
 
     private void takeOverWhileKilling(String region, String victim) throws IOException {

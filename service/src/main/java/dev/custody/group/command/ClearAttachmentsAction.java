@@ -47,12 +47,12 @@ record ClearAttachmentsAction(
     @Override
     public void execute(AttemptRun run) {
         if (force || listAdmittedPeerHosts().isEmpty() || !context.isLinkUp()) {
-            checkLocalClients(run);
+            checkClients(run, List.of());
             return;
         }
         mirror.askPeer(new BackupQuestion.ListConnectedHosts(), reply -> {
-            if (run.isAllowed(() -> reply == null ? null : checkStoppedInPeer(reply.hosts()))) {
-                checkLocalClients(run);
+            if (run.isAllowed(() -> null)) {
+                checkClients(run, reply == null ? List.of() : reply.hosts());
             }
         });
     }
@@ -82,14 +82,15 @@ record ClearAttachmentsAction(
                                         .formatted(NameLists.abbreviateNames(hosts)));
     }
 
-    private void checkLocalClients(AttemptRun run) {
+    private void checkClients(AttemptRun run, List<String> connectedPeerHosts) {
         if (context.describeClientEntries().equals(ClientEntries.NONE)) {
             clearEntries(run, Set.of(), List.of());
             return;
         }
         List<Long> connectionIds = context.getProposed().listCurrentConnectionIds();
         clientCheck.queryGateways(attachments -> {
-            if (run.isAllowed(() -> force ? null : checkStopped(attachments))) {
+            if (run.isAllowed(
+                    () -> force ? null : checkStopped(attachments), () -> checkStoppedInPeer(connectedPeerHosts))) {
                 clearEntries(
                         run,
                         UnmanagedClientCheck.selectClosedConnections(connectionIds, attachments),

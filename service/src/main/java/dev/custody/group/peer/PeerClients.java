@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -35,7 +34,6 @@ final class PeerClients {
     private final LongSupplier measureAgeMillis;
     private boolean hasReportedClients;
     private List<String> reportedHosts = List.of();
-    private boolean isQueryRunning;
 
     /** {@code measureAgeMillis} gives the age of the oldest write that the standby lacks, or 0. */
     PeerClients(
@@ -189,36 +187,20 @@ final class PeerClients {
                                 || known.admitted().contains(host)))
                 || report.staleClientHosts().contains(host)
                 || (keepsFences && known.fenced().contains(host));
-        List<String> sharedHosts = state.getUnguardedWriters().listClientHosts(Long.MAX_VALUE).stream()
-                .filter(host -> report.clientHosts().contains(host)
-                        && hasOtherContent.test(host)
-                        && !known.hasOtherContent(host))
-                .toList();
         List<String> hosts = Stream.concat(
                         report.clientHosts().stream(), known.fenced().stream().filter(listArrivedHosts()::contains))
                 .distinct()
                 .sorted()
                 .toList();
-        logPeerHosts(known.applyReport(hosts, hasOtherContent.and(host -> !sharedHosts.contains(host)), List.of()));
-        if (!sharedHosts.isEmpty() && !isQueryRunning) {
-            decideSharedHosts(sharedHosts);
+        PeerHosts updated = known.applyReport(
+                hosts, hasOtherContent, state.getUnguardedWriters().listClientHosts(Long.MAX_VALUE));
+        if (!updated.equals(known)) {
+            context.propose(new GroupCommand.RecordPeerHosts(updated));
         }
     }
 
-    /** An entry outlasts a connection that ended with its node, so only the gateways know which of the present entries are open. */
-    private void decideSharedHosts(List<String> sharedHosts) {
-        List<Long> connectionIds = context.getProposed().listCurrentConnectionIds();
-        isQueryRunning = true;
-        findConnectedHosts(connectionIds::contains, connectedHosts -> {
-            isQueryRunning = false;
-            PeerHosts known = context.getProposed().getExternalClients().getPeerHosts();
-            logPeerHosts(known.applyReport(
-                    known.all(), host -> known.hasOtherContent(host) || sharedHosts.contains(host), connectedHosts));
-        });
-    }
-
-    /** Finds the hosts of the open connections to {@code GROUP/DISK} whose IDs satisfy {@code isCounted}. */
-    void findConnectedHosts(LongPredicate isCounted, Consumer<List<String>> callback) {
+    /** Finds the hosts of the open connections to {@code GROUP/DISK}. An entry cannot tell, because it outlasts a connection that ended with its node. */
+    void findConnectedHosts(Consumer<List<String>> callback) {
         queries.startQuery(context.getGroupName(), attachments -> {
             if (context.isStopped()) {
                 return;
@@ -226,7 +208,7 @@ final class PeerClients {
             UnguardedWriters writers = context.getProposed().getUnguardedWriters();
             callback.accept(attachments.entries().stream()
                     .map(entry -> entry.client().connectionId())
-                    .filter(id -> id != null && isCounted.test(id) && writers.containsNetworkWriter(id))
+                    .filter(id -> id != null && writers.containsNetworkWriter(id))
                     .map(writers::getDescription)
                     .flatMap(UnguardedWriter::parseHost)
                     .distinct()
@@ -240,12 +222,6 @@ final class PeerClients {
         return state.getCustody().current().isStandby()
                 ? List.of()
                 : state.getUnguardedWriters().listClientHosts(Long.MIN_VALUE);
-    }
-
-    private void logPeerHosts(PeerHosts hosts) {
-        if (!hosts.equals(context.getProposed().getExternalClients().getPeerHosts())) {
-            context.propose(new GroupCommand.RecordPeerHosts(hosts));
-        }
     }
 
     private long computeMirroredUntilMillis() {

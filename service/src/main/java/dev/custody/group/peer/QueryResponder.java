@@ -56,10 +56,8 @@ final class QueryResponder {
             return;
         }
         if (query.question() instanceof BackupQuestion.ListConnectedHosts) {
-            peerClients.findConnectedHosts(
-                    _ -> true,
-                    hosts -> sendAnswer(
-                            peerNode, query, new BackupReply.ConnectedHosts(hosts), UnaryOperator.identity()));
+            peerClients.findConnectedHosts(hosts ->
+                    sendAnswer(peerNode, query, new BackupReply.ConnectedHosts(hosts), UnaryOperator.identity()));
             return;
         }
         BackupReply reply = query.question() == null ? null : answerQuestion.apply(query.question());

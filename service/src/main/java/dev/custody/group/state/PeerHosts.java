@@ -27,10 +27,6 @@ public record PeerHosts(
                 hosts.stream().filter(hasOtherContent.and(isAdmitted)).toList());
     }
 
-    public boolean hasOtherContent(String host) {
-        return fenced.contains(host) || admitted.contains(host);
-    }
-
     PeerHosts fenceAll() {
         return new PeerHosts(all, all, List.of());
     }
