@@ -98,12 +98,13 @@ Seven failed in their set-up. Their adapted copies hold, and a model that had no
 The 124 include the four comparison scripts that write through nbdfuse. They held unchanged, but only while they move to the other side within the fence's 3 s.
 
 The 48 scripts of `damage/`, `writers/`, `rpo/` and `recovery/` ran on a9d725dc, and 45 held. `region_recover_skips_added_node` is a known issue.
-`confirmation_gives_up_last_copy` and `replaced_disk_stays_kept_copy` write after a restart during a cut, which the fence for old media refuses. Their copies first run `attachment clear`, and hold. No second model has compared those two.
+`confirmation_gives_up_last_copy` and `replaced_disk_stays_kept_copy` write after a restart during a cut, which the fence for old media refuses. Their copies first run `attachment clear`, and hold. A second model found both as strict.
 
 ### Changed tests
 
 A model that wrote none of them reviewed the changes up to 44e3cbcf, and tightened two. `PostgresqlRowChangesTest` had excluded some rows unchecked.
 `Deployment.standDown` had been given the peer's epoch, so that seed 15 passed with a stepped clock. That hid a real bug, which another change fixed, and was reverted.
+A further model found the later changes to the witness's tests as strict, given that a takeover beyond the limit now needs an operator.
 
 ### The history checker's planted bugs
 

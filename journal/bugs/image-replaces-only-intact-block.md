@@ -21,4 +21,4 @@ The second checksum now only shows that a block is another version.
 **Cost.** A replica that refuses stays out of sync until the block is overwritten or the node is drained or wiped. If it is the only second copy, as after two rollbacks, the group waits, where 0.4.0 served all but that block. An earlier version with an equal CRC32C causes that too, if the lost block is outside a base.
 If the sender's damage is in the checksum itself and not in the data, the receiver takes its block for another version, and replaces it as before.
 
-The tester's script ends in its set-up on the fixed code, because the outdated replica now refuses its image. A copy that reads the blocks without that replica holds.
+The tester's script ends in its set-up on the fixed code, because the outdated replica now refuses its image. A copy that reads the blocks without that replica holds. That copy would also pass if no image were attempted, but its log shows the refusal.
