@@ -57,7 +57,7 @@ final class OidcConnection {
             return known;
         }
         try {
-            return startDiscovery().join();
+            return startFirstDiscovery().join();
         } catch (CompletionException exception) {
             throw LoginException.createForOutage(issuer, exception.getMessage());
         }
@@ -79,6 +79,11 @@ final class OidcConnection {
         request.setFollowRedirects(false);
         request.setSSLSocketFactory(sockets);
         return request;
+    }
+
+    /** A discovery may have succeeded since the caller found no document. */
+    private synchronized CompletableFuture<OIDCProviderMetadata> startFirstDiscovery() {
+        return discovery != null && !discovery.isCompletedExceptionally() ? discovery : startDiscovery();
     }
 
     private synchronized CompletableFuture<OIDCProviderMetadata> startDiscovery() {
