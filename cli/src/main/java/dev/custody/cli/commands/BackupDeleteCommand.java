@@ -21,6 +21,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.NameLists;
 import dev.custody.model.RefusalReason;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -88,15 +89,23 @@ final class BackupDeleteCommand extends BulkBackupCommand {
 
     /** Throws unless every region has answered, and some backup's copies are all known. */
     private BackupDeletionPreview previewDeletion(ClusterClient regions, JobRunner.Order order) {
-        RegionResponses<JobView> jobs = awaitCopies(regions, order);
-        reportGaps(jobs);
-        checkRegionsAnswered(jobs);
-        List<String> backupIds = listBackupIds(jobs);
-        selectionOptions.checkMatches(backupIds, describeMissingBackups(jobs));
-        checkRepeat(regions, order, jobs);
-        BackupSelection matches = BackupSelection.selectIds(backupIds);
-        BackupListing copies = BackupListing.queryBackups(regions, matches.selectGroups(), matches, output);
-        checkRegionsAnswered(copies.source());
+        RegionResponses<JobView> jobs;
+        BackupSelection matches;
+        BackupListing copies;
+        // A copy that is first listed after a dry run may have arrived since, so only a later dry run shows whether it
+        // matches.
+        Set<BackupDeletionPreview.CopyKey> unselectedCopies = new HashSet<>();
+        do {
+            jobs = awaitCopies(regions, order);
+            reportGaps(jobs);
+            checkRegionsAnswered(jobs);
+            List<String> backupIds = listBackupIds(jobs);
+            selectionOptions.checkMatches(backupIds, describeMissingBackups(jobs));
+            checkRepeat(regions, order, jobs);
+            matches = BackupSelection.selectIds(backupIds);
+            copies = BackupListing.queryBackups(regions, matches.selectGroups(), matches, output);
+            checkRegionsAnswered(copies.source());
+        } while (unselectedCopies.addAll(BackupDeletionPreview.listUnselectedCopies(jobs, copies)));
         // A region sees the ambiguity itself only if it stores copies of the other's backups.
         String ambiguity = selectionOptions.requireSelection().findAmbiguity(copies.backups());
         if (ambiguity != null) {

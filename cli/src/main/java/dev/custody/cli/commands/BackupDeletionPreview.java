@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
-import dev.custody.api.model.BackupView;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.Names;
@@ -13,6 +12,7 @@ import dev.custody.model.Outcome;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -24,6 +24,8 @@ import java.util.TreeSet;
  * @param disputedGroups those whose labels match the selector in only one region
  */
 record BackupDeletionPreview(RegionResponses<JobView> jobs, BackupListing copies, Set<String> disputedGroups) {
+    record CopyKey(String backupId, String regionName) {}
+
     /** Returns the selected backups without a copy that the deletion would miss, because it is silent or not selected. */
     Set<String> listDeletableIds() {
         Set<String> skippedGroups = new HashSet<>(disputedGroups);
@@ -34,17 +36,23 @@ record BackupDeletionPreview(RegionResponses<JobView> jobs, BackupListing copies
         Set<String> backupIds = BulkBackupCommand.listBackupIds(jobs).stream()
                 .filter(backupId -> !skippedGroups.contains(Names.findGroupOfBackup(backupId)))
                 .collect(toCollection(TreeSet::new));
-        jobs.responses().forEach((regionName, job) -> {
-            Set<String> selectedIds = job.results().stream()
-                    .filter(row -> row.outcome() != Outcome.FAILED)
-                    .map(JobView.Result::backupId)
-                    .collect(toSet());
-            copies.backups().stream()
-                    .filter(copy -> copy.storedIn().equals(regionName) && !selectedIds.contains(copy.id()))
-                    .map(BackupView::id)
-                    .forEach(backupIds::remove);
-        });
+        listUnselectedCopies(jobs, copies).forEach(copy -> backupIds.remove(copy.backupId()));
         return backupIds;
+    }
+
+    /** Returns those of {@code copies} for which their region's dry run has no row, or a failed one. */
+    static List<CopyKey> listUnselectedCopies(RegionResponses<JobView> jobs, BackupListing copies) {
+        Set<CopyKey> selectedCopies = new HashSet<>();
+        jobs.responses()
+                .forEach((regionName, job) -> job.results().stream()
+                        .filter(row -> row.outcome() != Outcome.FAILED)
+                        .map(JobView.Result::backupId)
+                        .filter(Objects::nonNull)
+                        .forEach(backupId -> selectedCopies.add(new CopyKey(backupId, regionName))));
+        return copies.backups().stream()
+                .map(copy -> new CopyKey(copy.id(), copy.storedIn()))
+                .filter(copy -> !selectedCopies.contains(copy))
+                .toList();
     }
 
     /** Returns whether one region would delete a backup that the other would keep. The regions agree unless the link is down. */

@@ -233,6 +233,32 @@ class BackupChangeCommandsTest {
         assertRefusal("backup delete --yes --timeout 3s " + BACKUP_ID, ExitCode.INCOMPLETE);
     }
 
+    /** South's first dry run precedes the end of the copy. North's dry run and both listings follow it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletesBackupWhoseCopyArrivesDuringTheDryRuns(boolean selectsOtherBackup) {
+        List<String> expectedIds = selectsOtherBackup ? List.of(BACKUP_ID, OTHER_ID) : List.of(BACKUP_ID);
+        answerJobs(
+                cluster.north,
+                expectedIds.stream().map(id -> createRow(id, null)).toArray(JobView.Result[]::new));
+        var requestCount = new AtomicInteger();
+        cluster.south.setHandler(
+                "/v1/jobs",
+                _ -> requestCount.getAndIncrement() == 0
+                        ? ApiSamples.createJob("south", JobAction.DELETE_BACKUP, null, Map.of())
+                        : ApiSamples.createJob(
+                                "south", JobAction.DELETE_BACKUP, null, Map.of(), createRow(BACKUP_ID, null)));
+
+        FakeCluster.Result result = cluster.runCommand("backup delete --created-by incident --yes");
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.DONE);
+        assertThat(listSubmissions())
+                .hasSize(2)
+                .allSatisfy(request -> assertThat(request.at("/backups/confirmed_ids"))
+                        .extracting(JsonNode::asText)
+                        .isEqualTo(expectedIds));
+    }
+
     @Test
     void printsJsonDocumentForRefusalBeforeAnyJob() throws IOException {
         cluster.setGroups(List.of(), List.of(createGroup(CustodyState.ACTIVE, 2)));
