@@ -99,7 +99,6 @@ public record ShardLoad(
             return writeAheadLog.getIdleMillis() >= SHORT_IDLE_MILLIS;
         }
         long requiredMillis = intervalCount * options.checkpointInterval().toMillis();
-        return writeAheadLog.getIdleMillis() >= requiredMillis
-                && activity.isIdleSince(context.loop().getMonotonicMillis() - requiredMillis);
+        return writeAheadLog.hasNoWriteSince(context.loop().getMonotonicMillis() - requiredMillis);
     }
 }

@@ -11,6 +11,7 @@ public final class WriteActivity {
 
     private final SpaceLedger spaceLedger = new SpaceLedger();
     private volatile long lastAppendMillis = Long.MIN_VALUE;
+    private volatile long lastWriteMillis = Long.MIN_VALUE;
     private volatile long lastBulkTransferMillis = Long.MIN_VALUE;
     private volatile long pauseEndMillis = Long.MIN_VALUE;
 
@@ -18,10 +19,14 @@ public final class WriteActivity {
         return spaceLedger;
     }
 
-    public void recordAppend(long nowMillis) {
+    /** {@code isWrite} is false for a record that stores no block, such as a command. */
+    public void recordAppend(long nowMillis, boolean isWrite) {
         // Writing only once per millisecond keeps the loops from contending for the cache line.
         if (nowMillis > lastAppendMillis) {
             lastAppendMillis = nowMillis;
+        }
+        if (isWrite && nowMillis > lastWriteMillis) {
+            lastWriteMillis = nowMillis;
         }
     }
 
@@ -43,5 +48,10 @@ public final class WriteActivity {
 
     public boolean isIdleSince(long millis) {
         return lastAppendMillis <= millis && !hasBulkTransferAfter(millis);
+    }
+
+    /** Ignores commands, because a group that is beyond its RPO logs one each minute although nobody writes. */
+    public boolean hasNoWriteSince(long millis) {
+        return lastWriteMillis <= millis && !hasBulkTransferAfter(millis);
     }
 }

@@ -52,6 +52,7 @@ public final class WriteAheadLog {
     private long checkpointedSegmentNumber;
     private long checkpointedOffset;
     private long lastAppendMillis;
+    private long lastWriteMillis;
     private long lastLongIdleOffset;
     private long batchStartMillis;
     private long lastBatchMillis;
@@ -73,6 +74,7 @@ public final class WriteAheadLog {
         segmentNumber = firstSegmentNumber;
         checkpointedSegmentNumber = firstSegmentNumber;
         lastAppendMillis = context.loop().getMonotonicMillis();
+        lastWriteMillis = lastAppendMillis;
     }
 
     /** Takes over the next existing segment, which recovery has replayed and ended. */
@@ -146,7 +148,11 @@ public final class WriteAheadLog {
         queueRecord(record);
         needsSyncMarker = true;
         lastAppendMillis = context.loop().getMonotonicMillis();
-        activity.recordAppend(lastAppendMillis);
+        boolean isWrite = record.blocks() != null || record.type() == LogRecord.Type.STAGE_COPY;
+        if (isWrite) {
+            lastWriteMillis = lastAppendMillis;
+        }
+        activity.recordAppend(lastAppendMillis, isWrite);
         return location;
     }
 
@@ -202,7 +208,7 @@ public final class WriteAheadLog {
         StorageOptions options = context.options();
         long longIdleMillis =
                 SPARE_INTERVAL_COUNT * options.checkpointInterval().toMillis();
-        if (activity.isIdleSince(context.loop().getMonotonicMillis() - longIdleMillis)) {
+        if (activity.hasNoWriteSince(context.loop().getMonotonicMillis() - longIdleMillis)) {
             lastLongIdleOffset = endOffset;
         }
         boolean isLogShort = endOffset - lastLongIdleOffset < options.checkpointBytes();
@@ -216,6 +222,11 @@ public final class WriteAheadLog {
     /** Returns the time since the last record of a group. */
     public long getIdleMillis() {
         return context.loop().getMonotonicMillis() - lastAppendMillis;
+    }
+
+    /** See {@link WriteActivity#hasNoWriteSince}. The opening of the store counts as a write. */
+    public boolean hasNoWriteSince(long millis) {
+        return lastWriteMillis <= millis && activity.hasNoWriteSince(millis);
     }
 
     /** Returns the weighted bytes recovered and appended since the store was opened. */

@@ -245,7 +245,7 @@ class LogReclaimTest {
     void doesNotHurryWhileAnotherShardWrites() {
         fixture.write(ROOT, TestBlocks.createData(0, 512, 1));
         for (int second = 0; second < 30; second++) {
-            fixture.activity.recordAppend(fixture.getLoop().getMonotonicMillis());
+            fixture.activity.recordAppend(fixture.getLoop().getMonotonicMillis(), true);
             fixture.scheduler.runFor(Duration.ofSeconds(1));
         }
         assertThat(fixture.listFiles(FileKind.BASE_DATA)).isEmpty();
@@ -255,11 +255,23 @@ class LogReclaimTest {
         assertThat(fixture.listFiles(FileKind.BASE_DATA)).hasSize(1);
     }
 
+    /** A group that is beyond its RPO logs a command each minute, although nobody writes. */
+    @Test
+    void reclaimsIdleLogAlthoughCommandsAreLogged() {
+        fixture.write(ROOT, TestBlocks.createData(0, 512, 1));
+        for (int commandIndex = 0; commandIndex < 5; commandIndex++) {
+            fixture.scheduler.runFor(Duration.ofSeconds(10));
+            fixture.retainLayers(ROOT);
+        }
+
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).hasSize(1);
+    }
+
     @Test
     void postponesIdleWorkWhileAnotherShardReceivesBulkData() {
         fixture.write(ROOT, TestBlocks.createData(0, 16, 1));
         for (int second = 0; second < 120; second++) {
-            fixture.activity.recordAppend(fixture.getLoop().getMonotonicMillis());
+            fixture.activity.recordAppend(fixture.getLoop().getMonotonicMillis(), true);
             fixture.activity.recordBulkTransfer(fixture.getLoop().getMonotonicMillis());
             fixture.scheduler.runFor(Duration.ofMillis(900));
         }

@@ -45,7 +45,7 @@ class SpareSegmentsTest {
         writeCheckpoints(10);
         long createdCount = volume.countCreatedFiles(".log");
         for (int second = 0; second < 300; second++) {
-            fixture.activity.recordAppend(fixture.getLoop().getMonotonicMillis());
+            fixture.activity.recordAppend(fixture.getLoop().getMonotonicMillis(), true);
             fixture.scheduler.runFor(Duration.ofSeconds(1));
         }
 
