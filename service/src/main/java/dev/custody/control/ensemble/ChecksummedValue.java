@@ -3,12 +3,17 @@ package dev.custody.control.ensemble;
 import dev.custody.storage.file.Allocation;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.io.SyncFailedException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.zip.CRC32C;
+import org.apache.zookeeper.common.AtomicFileWritingIdiom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A number and its CRC32C, in a file beside ZooKeeper's. It is overwritten in place, within one sector, so an update needs no
@@ -21,15 +26,22 @@ record ChecksummedValue(Path path) {
     /** A copy of {@code currentEpoch}, which has no checksum. It is written first. */
     static final String VERIFIED_EPOCH_FILENAME = "verifiedEpoch";
 
+    private static final Logger LOG = LoggerFactory.getLogger(ChecksummedValue.class);
     private static final int FILE_BYTES = Long.BYTES + Integer.BYTES;
 
     ChecksummedValue(File directory, String fileName) {
         this(directory.toPath().resolve(fileName));
     }
 
-    /** Returns no value for a missing or damaged file. */
-    OptionalLong readValue() throws IOException {
-        byte[] content = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+    /** Returns no value for a missing, damaged or unreadable file. */
+    OptionalLong readValue() {
+        byte[] content;
+        try {
+            content = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+        } catch (IOException exception) {
+            LOG.warn("ignoring the unreadable file {}: {}", path, exception.toString());
+            return OptionalLong.empty();
+        }
         if (content.length != FILE_BYTES) {
             return OptionalLong.empty();
         }
@@ -44,6 +56,14 @@ record ChecksummedValue(Path path) {
                 if (syncs) {
                     file.getFD().sync();
                 }
+            } catch (SyncFailedException exception) {
+                throw exception;
+            } catch (IOException exception) {
+                // The kernel reads a page before it overwrites a part of it, so a bad sector fails every such write.
+                LOG.warn("replacing {}, which cannot be overwritten: {}", path, exception.toString());
+                var _ = new AtomicFileWritingIdiom(
+                        path.toFile(),
+                        (OutputStream output) -> output.write(encodeValue(value).array()));
             }
             return true;
         });

@@ -121,8 +121,9 @@ final class ProcessRecordStore {
         Map<UUID, ProcessRecord> records = new LinkedHashMap<>();
         for (Path groupDirectory : listDirectory(rootDirectory)) {
             for (Path file : listDirectory(groupDirectory)) {
-                ProcessRecord record =
-                        file.toString().endsWith(RECORD_SUFFIX) && Files.isRegularFile(file) ? readRecord(file) : null;
+                ProcessRecord record = file.toString().endsWith(RECORD_SUFFIX) && Files.isRegularFile(file)
+                        ? readStoredRecord(file, scan)
+                        : null;
                 if (record != null) {
                     records.put(record.instance().instanceId(), record);
                 }
@@ -148,7 +149,7 @@ final class ProcessRecordStore {
             boolean isRecord = Files.readSymbolicLink(descriptor).toString().contains(RECORD_SUFFIX)
                     && Files.isRegularFile(descriptor)
                     && Files.getOwner(descriptor).equals(ProcessStatus.readCurrentUser());
-            ProcessRecord record = isRecord ? readRecord(descriptor) : null;
+            ProcessRecord record = isRecord ? decodeRecord(descriptor, Files.readAllBytes(descriptor)) : null;
             // The link's permissions show the descriptor's access mode.
             boolean isInherited = record != null
                     && Files.getPosixFilePermissions(descriptor, LinkOption.NOFOLLOW_LINKS)
@@ -160,16 +161,46 @@ final class ProcessRecordStore {
         }
     }
 
-    private static @Nullable ProcessRecord readRecord(Path file) throws IOException {
+    /** An unreadable record is ignored unless its server still runs, because the node would then start a second one. */
+    private static @Nullable ProcessRecord readStoredRecord(Path file, ProcessScan scan) throws IOException {
+        byte[] content;
         try {
-            ProcessRecord record = CODEC.decode(Files.readAllBytes(file), ProcessRecord.class);
+            content = Files.readAllBytes(file);
+        } catch (NoSuchFileException _) {
+            LOG.debug("{} was deleted by the running node", file);
+            return null;
+        } catch (IOException exception) {
+            for (ProcessStatus process : scan.listAllProcesses()) {
+                if (holdsRecord(process, file)) {
+                    throw new IOException(
+                            "cannot read the record %s of the running process pid=%d; stop that server, and start the node again"
+                                    .formatted(file, process.pid()),
+                            exception);
+                }
+            }
+            LOG.warn("ignoring the unreadable process record {}: {}", file, exception.toString());
+            return null;
+        }
+        return decodeRecord(file, content);
+    }
+
+    private static boolean holdsRecord(ProcessStatus process, Path file) {
+        try {
+            return Files.isSameFile(process.getDescriptorPath(RECORD_DESCRIPTOR), file);
+        } catch (IOException _) {
+            // The process has exited, has no such descriptor, or belongs to another user.
+            return false;
+        }
+    }
+
+    private static @Nullable ProcessRecord decodeRecord(Path file, byte[] content) throws IOException {
+        try {
+            ProcessRecord record = CODEC.decode(content, ProcessRecord.class);
             if (record.formatVersion() != ProcessRecord.FORMAT_VERSION) {
                 throw new IOException("%s: formatVersion=%d, expected %d"
                         .formatted(file, record.formatVersion(), ProcessRecord.FORMAT_VERSION));
             }
             return record;
-        } catch (NoSuchFileException _) {
-            LOG.debug("{} was deleted by the running node", file);
         } catch (UncheckedIOException exception) {
             LOG.warn("ignoring the torn process record {}: {}", file, exception.getMessage());
         }

@@ -46,6 +46,10 @@ final class ProcessScan {
         return scan;
     }
 
+    Collection<ProcessStatus> listAllProcesses() {
+        return processesByPid.values();
+    }
+
     Collection<ProcessRecord> listInheritedRecords() {
         return inheritedRecords.values();
     }

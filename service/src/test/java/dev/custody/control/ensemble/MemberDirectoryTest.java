@@ -117,6 +117,20 @@ class MemberDirectoryTest {
                 .isEqualTo(new History(2, 0x2_0000_0001L, List.of(), true, List.of(), List.of()));
     }
 
+    /** Like a bad sector, the start of a process's memory gives {@code EIO} to reads and to short writes. */
+    @ParameterizedTest
+    @ValueSource(strings = {"verifiedEpoch", "syncedZxid"})
+    void ignoresAndReplacesUnreadableValue(String fileName) throws IOException {
+        Path file = path.resolve("version-2").resolve(fileName);
+        Files.deleteIfExists(file);
+        Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+        assertThat(directory.loadHistory()).isEqualTo(new History(2, 0x2_0000_0002L));
+
+        new ChecksummedValue(file).writeValue(3, true);
+
+        assertThat(new ChecksummedValue(file).readValue()).hasValue(3);
+    }
+
     @Test
     void reportsLossOfNewestLog() throws IOException {
         Files.delete(getLogFile("200000001"));

@@ -264,6 +264,29 @@ class ProcessDriverTest {
         assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
     }
 
+    /** Like a bad sector, the start of a process's memory gives {@code EIO}. */
+    @Test
+    void ignoresUnreadableRecordOfExitedServer() throws IOException {
+        Path groupDirectory = Files.createDirectories(dataDirectory.resolve("servers/orders"));
+        Files.createSymbolicLink(groupDirectory.resolve("db.process"), Path.of("/proc/self/mem"));
+
+        assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
+    }
+
+    @Test
+    void refusesToOpenWithUnreadableRecordOfRunningServer() throws IOException {
+        Process server = new ProcessBuilder("sh", "-c", "exec 9</proc/$$/mem; echo; read -r line").start();
+        try {
+            assertThat(server.getInputStream().read()).isEqualTo('\n');
+            Path groupDirectory = Files.createDirectories(dataDirectory.resolve("servers/orders"));
+            Files.createSymbolicLink(groupDirectory.resolve("db.process"), Path.of("/proc/" + server.pid() + "/mem"));
+
+            assertThatThrownBy(() -> openDriver("false")).hasMessageContainingAll("db.process", "pid=" + server.pid());
+        } finally {
+            server.destroyForcibly();
+        }
+    }
+
     @Test
     void killsChildThatOutlivesLeaderAndIgnoresSigterm() throws IOException {
         ProcessDriver driver = openDriver("sh", "-c", "trap '' TERM; sleep 60 &");
