@@ -42,7 +42,7 @@ abstract class BulkBackupCommand extends BackupJobCommand {
 
     final void checkRepeat(ClusterClient regions, JobRunner.Order order, RegionResponses<JobView> previews) {
         if (changeOptions.hasExplicitRequestId()) {
-            MovedRequestCheck.checkBackupJob(regions, order, previews.responses(), output);
+            MovedRequestCheck.checkBackupJob(regions, order, previews.responses(), getDeadline(), output);
         }
     }
 

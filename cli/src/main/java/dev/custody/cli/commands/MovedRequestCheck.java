@@ -12,11 +12,13 @@ import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.AuditReader;
 import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.JobRunner;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.JobAction;
 import dev.custody.model.NameLists;
 import dev.custody.model.Outcome;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +28,18 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Each region knows only its own requests. These checks refuse a repeat that would follow its group to the other region. */
 final class MovedRequestCheck {
     private static final List<String> ACTED_OUTCOMES =
             List.of(AuditEvent.DONE, AuditEvent.ACCEPTED, AuditEvent.STARTED);
+
+    /** The wait for a first attempt's unhold to reach a region that has just returned. */
+    private static final Duration UNHOLD_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration UNHOLD_POLL_INTERVAL = Duration.ofMillis(500);
 
     private MovedRequestCheck() {}
 
@@ -84,7 +92,7 @@ final class MovedRequestCheck {
      * @param previews each region's dry run of {@code order}
      */
     static void checkBackupJob(
-            ClusterClient cluster, JobRunner.Order order, Map<String, JobView> previews, Output output) {
+            ClusterClient cluster, JobRunner.Order order, Map<String, JobView> previews, Deadline deadline, Output output) {
         if (previews.size() < 2) {
             return;
         }
@@ -121,12 +129,26 @@ final class MovedRequestCheck {
                         && copy.storedIn().equals(job.region())
                         && doneIds.contains(copy.id()));
         BackupSelection selection = BackupSelection.selectIds(newIds);
-        List<String> laterIds =
-                BackupListing.queryBackups(cluster, selection.selectGroups(), selection, output).backups().stream()
-                        .filter(isLater)
-                        .map(BackupView::id)
-                        .distinct()
-                        .toList();
+        Supplier<BackupListing> queryCopies =
+                () -> BackupListing.queryBackups(cluster, selection.selectGroups(), selection, output);
+        Predicate<BackupView> mayAwaitUnhold = copy -> order.action() == JobAction.UNHOLD_BACKUP
+                && copy.held()
+                && !copy.storedIn().equals(job.region())
+                && doneIds.contains(copy.id());
+        List<BackupView> laterCopies =
+                queryCopies.get().backups().stream().filter(isLater).toList();
+        Deadline unholdDeadline = deadline.limitTo(UNHOLD_TIMEOUT);
+        while (!laterCopies.isEmpty()
+                && laterCopies.stream().allMatch(mayAwaitUnhold)
+                && !unholdDeadline.hasExpired()) {
+            unholdDeadline.sleepFor(UNHOLD_POLL_INTERVAL);
+            BackupListing listing = queryCopies.get();
+            if (!listing.isComplete()) {
+                break;
+            }
+            laterCopies = listing.backups().stream().filter(isLater).toList();
+        }
+        List<String> laterIds = laterCopies.stream().map(BackupView::id).distinct().toList();
         if (!laterIds.isEmpty()) {
             throw new CommandException(
                     ExitCode.REFUSED,

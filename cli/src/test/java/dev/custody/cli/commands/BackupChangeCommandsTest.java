@@ -106,6 +106,32 @@ class BackupChangeCommandsTest {
         assertThat(result.exitCode() == ExitCode.REFUSED).as(result.stderr()).isEqualTo(isRefused);
     }
 
+    /** South's copy is held in its first listing. In the next ones it is unheld, or its group is silent. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsAnUnholdOnlyAfterItHasCrossedTheLink(boolean becomesSilent) {
+        var queryCount = new AtomicInteger();
+        cluster.south.setHandler("/v1/backups/query", _ -> {
+            boolean isFirstQuery = queryCount.getAndIncrement() == 0;
+            ObjectNode copy = Json.MAPPER.valueToTree(ApiSamples.createBackup(BACKUP_ID, "south"));
+            return becomesSilent && !isFirstQuery
+                    ? new BackupList("south", List.of(), List.of("orders"))
+                    : new BackupList(
+                            "south",
+                            List.of(Json.MAPPER.convertValue(copy.put("held", isFirstQuery), BackupView.class)),
+                            List.of());
+        });
+        ObjectNode firstJob = Json.MAPPER.valueToTree(
+                ApiSamples.createJob("north", JobAction.UNHOLD_BACKUP, null, Map.of(), createRow(BACKUP_ID, null)));
+        cluster.north.setHandler("/v1/jobs/repeat", _ -> firstJob.put("submit_time_millis", 1));
+        cluster.south.setHandler("/v1/jobs/repeat", _ -> new ApiError(ApiError.Code.UNKNOWN_JOB, "absent"));
+
+        FakeCluster.Result result = cluster.runCommand("backup unhold --created-by incident --yes --request-id repeat");
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(becomesSilent ? ExitCode.REFUSED : ExitCode.DONE);
+        assertThat(listSubmissions()).hasSize(becomesSilent ? 0 : 2);
+    }
+
     @Test
     @ExpectedToFail(value = "south's copy looks like one that was held again", withExceptions = AssertionError.class)
     void repeatsAnUnholdThatHasNotCrossedTheLink() {
