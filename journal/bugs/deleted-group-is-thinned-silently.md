@@ -5,6 +5,6 @@
 - **Cause.** The gauge omits deleted groups, as `group list` does.
 - **Fix.** A deleted group counts as `thinned`, so `CustodyRecoveryPointsDegraded` fires. It takes no writes, so it is never `refusing_writes`, which would hide that.
   `status` names it too, from the new field `thinned_deleted_groups`. Listing it among the groups would also have put it into `--all`.
-- **Open.** The console polls only the groups and the nodes, and polling `/v1/status` too would query every group twice: `GroupRoutesTest.namesDeletedGroupWithThinnedPointsToTheConsole`.
-- **Cost.** One field of the API.
-- **Test.** `SampleGaugesTest.countsADeletedGroupOnlyWhileItsPointsAreThinned`, `GroupRoutesTest.namesDeletedGroupInStatusOnlyIfItsPointsAreThinned` and `ThinnedDeletedGroupTest`.
+  The console's overview has it from the same field of `GET /v1/groups`, which reads the deleted groups anyway. Polling `/v1/status` too would query every group twice.
+- **Cost.** One field in two responses.
+- **Test.** `SampleGaugesTest.countsADeletedGroupOnlyWhileItsPointsAreThinned`, `GroupRoutesTest.namesDeletedGroup*`, the console's `inactive-groups.test.js` and `ThinnedDeletedGroupTest`.

@@ -1,5 +1,5 @@
 import { h } from 'preact';
-import { formatCount, formatDuration } from '../model/format.js';
+import { abbreviateNames, formatCount, formatDuration } from '../model/format.js';
 import { formatLink } from '../routes.js';
 import { GroupLinks, Notice } from './basics.js';
 
@@ -25,6 +25,25 @@ export function StallNotices({ groups, regions }) {
       );
     }),
   );
+}
+
+/** No list of groups has a deleted one. @param {Pick<import('../model/fleet.js').Fleet, 'polls'>} props */
+export function ThinnedPointNotices({ polls }) {
+  return polls.map(({ region, data, isCurrent }) => {
+    const names = (isCurrent && data?.thinned_deleted_groups) || [];
+    return (
+      names.length > 0 &&
+      h(
+        Notice,
+        {
+          tone: 'warning',
+          title: `Recovery points of ${formatCount(names.length, 'deleted group')} were thinned in ${region}:`,
+        },
+        `${abbreviateNames(names)}. To list those that remain: `,
+        h('code', null, 'custody backup list --cause schedule'),
+      )
+    );
+  });
 }
 
 /** A member that has been removed as a node still counts for the quorum. @param {{region: string, ensemble: Schema<'EnsembleHealth'>}} props */

@@ -8,6 +8,7 @@ import {
   MissingReplicaNotices,
   InactiveGroupNotices,
   StallNotices,
+  ThinnedPointNotices,
   WitnessNotice,
 } from '../components/health.js';
 import { StatusCounts } from '../components/job-status.js';
@@ -40,6 +41,7 @@ export function OverviewPage({ session, fleet }) {
     polls.map(({ data, isCurrent }) => isCurrent && data && h(MissingReplicaNotices, data)),
     h(InactiveGroupNotices, fleet),
     h(StallNotices, fleet),
+    h(ThinnedPointNotices, fleet),
     h(WriteRestrictionNotices, { groups: fleet.groups }),
     h(ClientEntryNotices, { session, groups: fleet.groups, regions: fleet.regions, kinds: ['stale', 'fenced'] }),
     h(

@@ -13,6 +13,7 @@ import dev.custody.model.NameLists;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryPointStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -118,12 +119,20 @@ final class GroupFinder {
                 .getFirst();
     }
 
-    List<FoundGroup> listAllGroups() {
-        return selectGroups(GroupSelection.ALL, true, LISTING);
-    }
-
     List<FoundGroup> listGroupsWithDeleted() {
         return filterGroups(GroupSelection.ALL, true, LISTING, _ -> true);
+    }
+
+    static List<String> listThinnedDeletedNames(List<FoundGroup> groups) {
+        return groups.stream()
+                .filter(group -> group.isAbsent() && hasThinnedPoints(group.requireStatus()))
+                .map(FoundGroup::getName)
+                .toList();
+    }
+
+    private static boolean hasThinnedPoints(GroupReply.Status status) {
+        return status.recoveryPoints() != null
+                && status.recoveryPoints().condition() == RecoveryPointStatus.Condition.THINNED;
     }
 
     /** Serves a query whose body is a selection. */

@@ -23,6 +23,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Applying, listing and inspecting groups. */
 final class GroupRoutes {
@@ -43,12 +44,12 @@ final class GroupRoutes {
     List<Route> listRoutes() {
         GroupFileApplier applier = new GroupFileApplier(region, calls);
         return List.of(
-                Route.createGet("/v1/groups", _ -> describeGroups(finder.listAllGroups())),
-                Route.createGet("/v1/drills", _ -> describeGroups(finder.listDrills())),
+                Route.createGet("/v1/groups", _ -> listAllGroups()),
+                Route.createGet("/v1/drills", _ -> describeGroups(finder.listDrills(), null)),
                 Route.createQuery(
                         "/v1/groups/query",
                         Role.VIEWER,
-                        call -> describeGroups(finder.queryGroups(call)),
+                        call -> describeGroups(finder.queryGroups(call), null),
                         "ignore_missing"),
                 Route.createChange(
                         APPLY_PATH,
@@ -63,7 +64,14 @@ final class GroupRoutes {
                 Route.createGet("/v1/groups/{name}/diff", call -> diffGroup(call.getPathParameter("name"))));
     }
 
-    private GroupList describeGroups(List<GroupFinder.FoundGroup> groups) {
+    private GroupList listAllGroups() {
+        List<GroupFinder.FoundGroup> groups = finder.listGroupsWithDeleted();
+        return describeGroups(
+                groups.stream().filter(group -> !group.isAbsent()).toList(),
+                GroupFinder.listThinnedDeletedNames(groups));
+    }
+
+    private GroupList describeGroups(List<GroupFinder.FoundGroup> groups, @Nullable List<String> thinnedDeletedNames) {
         return new GroupList(
                 region.getName(),
                 groups.stream().map(GroupRoutes::describeGroup).toList(),
@@ -72,7 +80,8 @@ final class GroupRoutes {
                         .filter(Objects::nonNull)
                         .map(GroupReply.Status::linkBytesPerSecond)
                         .findFirst()
-                        .orElse(null));
+                        .orElse(null),
+                thinnedDeletedNames);
     }
 
     private GroupDetail showGroup(String groupName) {

@@ -28,7 +28,6 @@ import dev.custody.model.FeatureLevels;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.model.Protection;
-import dev.custody.model.RecoveryPointStatus;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Stall;
 import dev.custody.replication.GroupRecovery;
@@ -235,10 +234,7 @@ final class RegionRoutes {
                 nodeList.ensemble().hasQuorum() && CallerScope.getGroups().allowsAllGroups()
                         ? maintenance.describeBlockedDrains()
                         : Map.of(),
-                groupsWithDeleted.stream()
-                        .filter(group -> group.isAbsent() && hasThinnedPoints(group.requireStatus()))
-                        .map(GroupFinder.FoundGroup::getName)
-                        .toList(),
+                GroupFinder.listThinnedDeletedNames(groupsWithDeleted),
                 (int) statuses.stream()
                         .filter(GroupReply.Status::splitBrainRisk)
                         .count(),
@@ -249,11 +245,6 @@ final class RegionRoutes {
                 estimateSeeding(statuses),
                 Counts.countByName(statuses.stream().map(GroupReply.Status::state)),
                 Counts.countByName(statuses.stream().map(GroupReply.Status::protection)));
-    }
-
-    private static boolean hasThinnedPoints(GroupReply.Status status) {
-        return status.recoveryPoints() != null
-                && status.recoveryPoints().condition() == RecoveryPointStatus.Condition.THINNED;
     }
 
     private static Map<String, List<String>> groupDamagedReplicas(Collection<GroupReply.Status> statuses) {

@@ -1260,6 +1260,10 @@ components:
           description: The ceiling at which this region sends to the other; null if no group answered
           type: [integer, 'null']
           format: int64
+        thinned_deleted_groups:
+          type: [array, 'null']
+          items: {type: string}
+          description: As in RegionStatus. Only GET /groups has it; null otherwise, and from a release before 0.5.0
     GroupSelection:
       type: object
       additionalProperties: false

@@ -379,14 +379,14 @@ class GroupRoutesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the console polls the groups and the nodes, and only /v1/status names a deleted group",
-            withExceptions = AssertionError.class)
     void namesDeletedGroupWithThinnedPointsToTheConsole() {
+        createDeletedGroup("intact", RecoveryPointStatus.Condition.OK);
         createDeletedGroup("orders", RecoveryPointStatus.Condition.THINNED);
 
-        assertThat(List.of(api.get("/v1/groups", GroupList.class), api.get("/v1/nodes", NodeList.class)))
-                .anySatisfy(response -> assertThat(response.toString()).contains("orders"));
+        GroupList list = api.get("/v1/groups", GroupList.class);
+
+        assertThat(list.groups()).isEmpty();
+        assertThat(list.thinnedDeletedGroups()).containsExactly("orders");
     }
 
     private void createDeletedGroup(String name, RecoveryPointStatus.Condition condition) {
