@@ -13,6 +13,10 @@ A record on the client does not help either: it knows that it sent R, and not wh
 
 **What is possible,** and was not built: a best-effort reservation of the ID in a standby that answers at the first attempt, as the empty job is for jobs. It would close the case of the test, in which south answers, and leave that of the proof.
 It needs a new route, delays each server command by the standby's timeout, and refuses the repeat of a request that had never acted.
+That refusal would meet an unchanged script just after a disaster, when its restart is needed.
+
+Two ways without a new route were rejected by reading. A dry run in the standby stores nothing. The request itself leaves a refused audit event there, but acts a second time if a failover
+comes between the two calls, and its event looks like that of a request which was sent to the standby by mistake and must work later.
 
 **Test.** `MovedRequestTest.serverChangeDoesNotActAgainAfterItsRegionIsLost`, expected to fail, and seen to fail at its last assertion.
 

@@ -9,4 +9,6 @@
   - More guaranteed points or backups for each group. Every small group gets them too, with the same loss of the bound.
   - A quota for each team. That would work, but a group has no owner, and tokens' patterns overlap. It is a feature.
 - **A related gap.** The dry run of a restore under a new name is `done` on a full shard. The name has no placement, so no shard can be asked, and a dry run must not create one.
+  Its shard follows from a group ID, and its replicas from a plan, which are both chosen only at the placement. Taking the source's shard as an estimate was rejected by reading:
+  it would refuse the dry run of a restore that fits elsewhere.
 - **Test.** `SharedStateBudgetTest`, whose three cases are expected to fail.

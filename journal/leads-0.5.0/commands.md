@@ -32,8 +32,8 @@
 | The audit trail omits a selector's key `parameters` | Fixed: [audit-omits-selector-named-parameters](../bugs/audit-omits-selector-named-parameters.md) |
 | Parameters' values are in audit events | Fixed earlier: [parameters-in-audit-events](../bugs/parameters-in-audit-events.md) |
 | A refused apply's audit event has no reason | Fixed: [refused-apply-audited-without-reason](../bugs/refused-apply-audited-without-reason.md) |
-| A request stays `started` if its node fails, and `region recover` can be missing | Confirmed by reading, and unchanged. The manual says so. The request's event precedes any effect, no other node knows its outcome, and a group's own events come from its log. A recovery runs without the quorum that stores events |
-| One token floods the audit trail | Bounded earlier: [one-token-erases-audit-trail](../bugs/one-token-erases-audit-trail.md). The row stays. A full trail of fixed size must refuse a new actor's changes, which could block a takeover, or take space from a larger actor |
+| A request stays `started` if its node fails, and `region recover` can be missing | Open: `ZooKeeperAuditTrailTest`, [audit-event-stays-started](../bugs/audit-event-stays-started.md). A recovery runs without the quorum that stores events |
+| One token floods the audit trail | Bounded earlier: [one-token-erases-audit-trail](../bugs/one-token-erases-audit-trail.md). The rest is open, with `ZooKeeperAuditTrailTest`. A full trail of fixed size must refuse a new actor's changes, which could block a takeover, or take space from a larger actor |
 | One token creates many small groups | Open: `SharedStateBudgetTest`, [small-groups-fill-state-budget](../bugs/small-groups-fill-state-budget.md) |
 | Exports have mode 0644 | Fixed: [exports-readable-by-all](../bugs/exports-readable-by-all.md) |
 | Tokens with unknown keys use up the key source's rate limit | Fixed: [unknown-keys-delay-rotated-key](../bugs/unknown-keys-delay-rotated-key.md) |
@@ -45,5 +45,5 @@
 | A second retried resync yields to a later takeover | Fixed: [second-retry-yields-to-later-takeover](../bugs/second-retry-yields-to-later-takeover.md) |
 | `report rpo` drops a recreated group's record during an upgrade | Fixed: [rpo-report-drops-record-during-upgrade](../bugs/rpo-report-drops-record-during-upgrade.md) |
 | A repeated hold extends its lock, or selects other backups | Fixed: [repeated-hold-extends-lock](../bugs/repeated-hold-extends-lock.md) |
-| A repeated unhold is refused needlessly | Fixed for a locked copy. Kept, for safety, while the first change has not crossed the link: [repeated-hold-extends-lock](../bugs/repeated-hold-extends-lock.md) |
+| A repeated unhold is refused needlessly | Fixed for a locked copy. Fixed over a working link. Kept, for safety, during a cut: [repeated-hold-extends-lock](../bugs/repeated-hold-extends-lock.md) |
 | A repeated apply undoes a later one on the other side of a split | Fixed: [repeated-apply-reverts-after-takeover](../bugs/repeated-apply-reverts-after-takeover.md) |

@@ -21,7 +21,7 @@
 | `--complete --if-detached` takes any sole connection for the target | Fixed earlier: [closed-connection-counts-as-target](../bugs/closed-connection-counts-as-target.md) |
 | The admissions of reads and writes share one limit | Fixed: [read-admission-waits-behind-writes](../bugs/read-admission-waits-behind-writes.md) |
 | A large write took 15 s beside 24 limited groups, where the manual says about 5 s each time | Not examined |
-| `NO_HOLE` reserves nothing | True by reading, and a limit by design, without a test: [no-hole-reserves-nothing](../bugs/no-hole-reserves-nothing.md) |
+| `NO_HOLE` reserves nothing | Open, with `NoHoleTest`: [no-hole-reserves-nothing](../bugs/no-hole-reserves-nothing.md) |
 | A paused guest in a hung migration can be neither restarted nor killed | Fixed earlier: [silent-target-pauses-guest](../bugs/silent-target-pauses-guest.md) |
 | An edited driver command shifts the disks in a migration | Fixed earlier: [migration-swaps-disks](../bugs/migration-swaps-disks.md) |
 | A target dies between its report and the commit, and the source is killed | Fixed earlier: [dead-migration-target-killed-its-source](../bugs/dead-migration-target-killed-its-source.md) |

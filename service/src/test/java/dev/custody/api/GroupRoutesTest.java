@@ -14,7 +14,6 @@ import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.MissingReplica;
-import dev.custody.api.model.NodeList;
 import dev.custody.api.model.NodeSpace;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.group.rpc.GroupReply;
@@ -36,7 +35,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupRoutesTest {
     @AutoClose

@@ -41,6 +41,10 @@ final class TestRegion implements Closeable {
         return loops;
     }
 
+    Ensemble getEnsemble() {
+        return ensemble.getEnsemble();
+    }
+
     void startStore() throws IOException {
         ensemble.startMembers(MEMBER_NAME);
         ensemble.awaitServing();

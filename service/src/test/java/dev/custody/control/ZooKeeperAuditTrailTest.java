@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZooKeeperAuditTrailTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -167,6 +168,42 @@ class ZooKeeperAuditTrailTest {
 
         await().atMost(TIMEOUT).until(() -> !listAllEvents(_ -> true, 1000).contains(flood.get(1)));
         assertThat(listAllEvents(_ -> true, 1000)).contains(deletion, flood.getLast());
+    }
+
+    /** Alice's events take two thirds of the trail. */
+    @Test
+    @ExpectedToFail(value = "the largest actor yields space to the flood", withExceptions = AssertionError.class)
+    void keepsTheEventsOfALargeActorThroughAFlood() {
+        long nowMillis = System.currentTimeMillis();
+        List<AuditEvent> events = IntStream.range(0, 257)
+                .mapToObj(index -> new AuditEvent(
+                        "e" + index, nowMillis, index < 100 ? "alice" : "team", "change_spec", "r", "web", "done", ""))
+                .toList();
+
+        events.forEach(trail::recordEvent);
+        var pruned = new CompletableFuture<Void>();
+        worker.execute(() -> pruned.complete(null));
+        pruned.join();
+
+        assertThat(listAllEvents(_ -> true, 1000)).containsAll(events.subList(0, 100));
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the failed node could store the outcome", withExceptions = AssertionError.class)
+    void endsTheEventOfARequestWhoseNodeHasFailed() throws InterruptedException {
+        ZooKeeperRegion failingNode = region.startNodeIn(region.getEnsemble(), "n2");
+        try (failingNode;
+                var failingWorker = new Worker("audit-n2", failures::add)) {
+            var _ = ZooKeeperAuditTrail.start(failingNode.getCurator(), failingWorker)
+                    .recordEvent(createEvents(1).getFirst().withOutcome(AuditEvent.STARTED));
+        }
+
+        region.startNode("n2");
+
+        assertThat(listAllEvents(_ -> true, 10))
+                .extracting(AuditEvent::outcome)
+                .singleElement()
+                .isNotEqualTo(AuditEvent.STARTED);
     }
 
     @Test

@@ -92,7 +92,11 @@ final class MovedRequestCheck {
      * @param previews each region's dry run of {@code order}
      */
     static void checkBackupJob(
-            ClusterClient cluster, JobRunner.Order order, Map<String, JobView> previews, Deadline deadline, Output output) {
+            ClusterClient cluster,
+            JobRunner.Order order,
+            Map<String, JobView> previews,
+            Deadline deadline,
+            Output output) {
         if (previews.size() < 2) {
             return;
         }
@@ -148,7 +152,8 @@ final class MovedRequestCheck {
             }
             laterCopies = listing.backups().stream().filter(isLater).toList();
         }
-        List<String> laterIds = laterCopies.stream().map(BackupView::id).distinct().toList();
+        List<String> laterIds =
+                laterCopies.stream().map(BackupView::id).distinct().toList();
         if (!laterIds.isEmpty()) {
             throw new CommandException(
                     ExitCode.REFUSED,
