@@ -1,5 +1,5 @@
 // Single sign-on. The nodes relay each step to the identity provider.
-import { ApiError, sendRequest } from './region-client.js';
+import { ApiError, probeNode, sendRequest } from './region-client.js';
 
 const STORAGE_KEY = 'login';
 const RETRY_DELAY_MILLIS = 10_000;
@@ -7,7 +7,7 @@ const MAX_FAILED_POLL_COUNT = 12;
 
 /** @typedef {{token: string, refreshToken: string | null, renewalTimeMillis: number}} Login */
 
-/** A provider may revoke a login whose refresh token is used twice. @type {Promise<void> | null} */
+/** A provider may revoke a login whose refresh token is used twice. @type {{origin: string, completion: Promise<void>} | null} */
 let renewal = null;
 
 /** Returns once the user has confirmed the code that `showCode` receives. @param {(login: Schema<'DeviceLogin'>) => void} showCode */
@@ -37,10 +37,14 @@ export async function runLogin(showCode) {
 
 /** Returns the ID token for a request to `url`, whose node renews it if it is old. @param {string} url */
 export async function readLoginToken(url) {
-  const login = readLogin();
-  if (login?.refreshToken && Date.now() >= login.renewalTimeMillis) {
-    renewal ??= renewLogin(login, url).finally(() => (renewal = null));
-    await renewal;
+  const { origin } = new URL(url, location.href);
+  for (let login = readLogin(); login?.refreshToken && Date.now() >= login.renewalTimeMillis; login = readLogin()) {
+    const current = (renewal ??= { origin, completion: renewLogin(login, origin).finally(() => (renewal = null)) });
+    await current.completion;
+    // A renewal that failed at another node is repeated at this one.
+    if (current.origin === origin) {
+      break;
+    }
   }
   return readLogin()?.token ?? '';
 }
@@ -49,12 +53,13 @@ export function removeLogin() {
   sessionStorage.removeItem(STORAGE_KEY);
 }
 
-/** After a failure, the present token serves until a node says that it has expired. @param {Login} login @param {string} url */
-async function renewLogin(login, url) {
-  const tokenUrl = new URL('/v1/login/token', new URL(url, location.href)).href;
+/** After a failure, the present token serves until a node says that it has expired. @param {Login} login @param {string} origin */
+async function renewLogin(login, origin) {
   try {
+    // All requests wait for the renewal, so a silent node must not take the timeout of a POST.
+    await probeNode(origin);
     /** @type {Schema<'LoginTokens'>} */
-    const tokens = await sendRequest(tokenUrl, '', { refresh_token: login.refreshToken });
+    const tokens = await sendRequest(`${origin}/v1/login/token`, '', { refresh_token: login.refreshToken });
     if (tokens.token === null) {
       const refreshToken = tokens.refresh_token ?? login.refreshToken;
       writeLogin({ ...login, refreshToken, renewalTimeMillis: Date.now() + RETRY_DELAY_MILLIS });

@@ -71,6 +71,11 @@ export async function sendRequest(url, token, body, { requiresQuorum = false, he
   return content;
 }
 
+/** Rejects if the node at `origin` is silent. @param {string} origin */
+export function probeNode(origin) {
+  return fetch(`${origin}/v1/ready`, { cache: 'no-store', signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS) });
+}
+
 /**
  * An unpaired region matches any, because it cannot hold a group.
  * @param {Schema<'RegionView'>[]} views
@@ -332,8 +337,7 @@ export class RegionClient {
     /** @type {string[]} */
     const answeringOrigins = [];
     const probes = this.#origins.map(async (origin) => {
-      const signal = AbortSignal.timeout(PROBE_TIMEOUT_MILLIS);
-      const response = await fetch(`${origin}/v1/ready`, { cache: 'no-store', signal });
+      const response = await probeNode(origin);
       answeringOrigins.push(origin);
       return (await response.json()).ready ? origin : Promise.reject(new Error(`${origin} is not ready`));
     });
