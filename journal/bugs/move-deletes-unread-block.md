@@ -5,5 +5,5 @@
 - **Cause.** An unread block may pass into the image of an empty replica, which then counts as a full copy. Only a damaged primary kept the old members.
 - **Fix.** Each lost block records the nodes whose read failed. A move keeps those as members, and `status` lists them as damaged. The replicas ask each other for such a block again at least every minute, so the move ends by itself with the errors.
 - **Cost.** With a really bad sector on a drained node and no intact copy elsewhere, the drain ends only when the block is overwritten or that node is stopped.
-  The record is in memory: a restart of the old member, or of all replicas, after the new copy is complete still ends the wait.
+  The record was in memory, so [a restart still ended the wait](restart-ends-wait-for-unread-block.md). Since that fix, the stopped node must also be removed.
 - **Tests.** `RepairTest.moveKeepsMembersUntilTheyCanReadTheOnlyIntactCopiesOfABlock` failed before the fix. `moveEndsOnceTheMembersWithAnUnreadableBlockAreStopped` checks the way out.

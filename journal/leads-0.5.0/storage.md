@@ -6,7 +6,7 @@ A model examined these. The fixes ran in unit and simulator tests only, not on r
 |---|---|
 | An image replaces the only intact copies of a block, after two rollbacks | Fixed: [image-replaces-only-intact-block](../bugs/image-replaces-only-intact-block.md) |
 | An image replaces a block that its receiver cannot read | Fixed: [image-replaces-unread-block](../bugs/image-replaces-unread-block.md) |
-| An empty replica is rebuilt during read errors on both others, and then is their source or outlasts them in drains | Fixed, except across a restart during the drain: [move-deletes-unread-block](../bugs/move-deletes-unread-block.md) |
+| An empty replica is rebuilt during read errors on both others, and then is their source or outlasts them in drains | Fixed: [move-deletes-unread-block](../bugs/move-deletes-unread-block.md), [restart-ends-wait-for-unread-block](../bugs/restart-ends-wait-for-unread-block.md) |
 | A loss that was recorded while the peers received images keeps their refusals | Fixed: [image-replaces-only-intact-block](../bugs/image-replaces-only-intact-block.md) |
 | A reseed hides a lost block that a restore in place left unchanged | Fixed: [reseed-hides-lost-block](../bugs/reseed-hides-lost-block.md). Open for a block that the restore changed: `DamagedSourceTest` |
 | Two rolled-back followers outvote a damaged primary, and `status` names nothing | Fixed: [rolled-back-disks-outvote-damaged-copy](../bugs/rolled-back-disks-outvote-damaged-copy.md) |
@@ -17,8 +17,8 @@ A model examined these. The fixes ran in unit and simulator tests only, not on r
 | The simulator misses a skipped sync of a bulk file, and a chunk staged across a gap | Fixed: [simulator-missed-two-planted-bugs](../bugs/simulator-missed-two-planted-bugs.md) |
 | A paced rebuild delays writes and commands after a write of 32 MiB | Open, after a failed attempt: [paced-write-delays-commands](../bugs/paced-write-delays-commands.md), `CopyPacerTest` |
 | A purge after `group verify` frees nothing for 60 s | Open, with no new attempt: [purge-after-verify](../bugs/purge-after-verify.md), `ReplicaVerificationTest` |
-| `LogComparison` confirms the end of a forgotten group's log although it has a gap | True by reading, not run and not fixed. A suspected row of the known issues |
-| After `group rebuild` of two nodes, the source fails, and a marked replica is copied as intact | True by reading, not run and not fixed. A suspected row of the known issues |
+| `LogComparison` confirms the end of a forgotten group's log although it has a gap | Fixed: [forgotten-group-skips-unread-log](../bugs/forgotten-group-skips-unread-log.md) |
+| After `group rebuild` of two nodes, the source fails, and a marked replica is copied as intact | Fixed: [named-replica-copied-as-intact](../bugs/named-replica-copied-as-intact.md) |
 | Retained log in bulk files refuses a resync | Fixed: [retained-bulk-files-refuse-resync](../bugs/retained-bulk-files-refuse-resync.md) |
 | One failed `ftruncate` or `pwritev` halts a node | True by reading, and not changed. The halt loses nothing |
 | `CreditPool.grantWaiters` is quadratic in waiting small reads | True by reading, and not changed. It costs CPU time, at most one pass in each task of the loop. Not measured |

@@ -213,6 +213,10 @@ record ZooKeeperMaintenance(
                     if (!reports.keySet().containsAll(awaitedNames)) {
                         return GroupRecovery.listSilentNodes(placement, liveNames, reports);
                     }
+                    List<String> blockingNames = GroupRecovery.listNodesBlockingFirstTerm(placement, reports.values());
+                    if (!blockingNames.isEmpty()) {
+                        return blockingNames;
+                    }
                     reports.keySet()
                             .retainAll(placement.inSync().stream()
                                     .map(NodeId::name)

@@ -25,10 +25,10 @@ import dev.custody.replication.StateMachine;
 import dev.custody.runtime.Failpoint;
 import dev.custody.runtime.flow.RateEstimator;
 import dev.custody.runtime.flow.TrafficClass;
-import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
+import dev.custody.storage.RebuildRequestException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -251,7 +251,7 @@ final class GroupReplica implements StateMachine {
         // An incremental image would take a named replica that is absent past this entry, with its wrong blocks.
         store.getChanges().restartAt(index);
         if (nodeNames.contains(shard.context().regionNetwork().getLocalNode().name())) {
-            store.requestRebuild(new CorruptDataException("an operator has requested its rebuild at index=" + index));
+            store.requestRebuild(new RebuildRequestException(index));
         }
     }
 }

@@ -132,7 +132,11 @@ public record Placement(
 
     /** Lists the nodes that store a copy of the group, or are to receive one. */
     public List<String> listHolders() {
-        return Stream.of(replicas, inSync.stream().map(NodeId::name).toList(), formerReplicas)
+        return Stream.of(
+                        replicas,
+                        inSync.stream().map(NodeId::name).toList(),
+                        formerReplicas,
+                        recovery.listUnreadNodes())
                 .flatMap(List::stream)
                 .distinct()
                 .toList();

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param gaps the positions that the history provably lacks or no longer records. The latest log comparison is the last
  * @param keptTerms the term of each node whose copy is kept, because it may be the only holder of committed entries
  * @param abandonedTerms for each node, the term below which an operator has given up its entries
+ * @param unreadNodes the former replicas that could not read a lost block, and may have its only intact copy. It is null if there
+ *     is none, and below feature level 2
  */
 public record RecoveryState(
         @Stored("generation") long generation,
@@ -26,8 +28,10 @@ public record RecoveryState(
         @Stored("acceptedPosition") @Nullable LogPosition acceptedPosition,
         @Stored("gaps") List<Gap> gaps,
         @Stored("keptTerms") Map<String, Long> keptTerms,
-        @Stored("abandonedTerms") Map<String, Long> abandonedTerms) {
-    public static final RecoveryState NONE = new RecoveryState(0, Phase.NORMAL, null, List.of(), Map.of(), Map.of());
+        @Stored("abandonedTerms") Map<String, Long> abandonedTerms,
+        @Stored("unreadNodes") @Nullable List<String> unreadNodes) {
+    public static final RecoveryState NONE =
+            new RecoveryState(0, Phase.NORMAL, null, List.of(), Map.of(), Map.of(), null);
 
     /** The recovery that awaits a log comparison. */
     public enum Phase {
@@ -72,27 +76,27 @@ public record RecoveryState(
 
     public RecoveryState startGeneration(long newGeneration) {
         return new RecoveryState(
-                newGeneration, Phase.REGION_RECOVERED, acceptedPosition, gaps, keptTerms, abandonedTerms);
+                newGeneration, Phase.REGION_RECOVERED, acceptedPosition, gaps, keptTerms, abandonedTerms, unreadNodes);
     }
 
     public RecoveryState withPhase(Phase newPhase) {
-        return new RecoveryState(generation, newPhase, acceptedPosition, gaps, keptTerms, abandonedTerms);
+        return new RecoveryState(generation, newPhase, acceptedPosition, gaps, keptTerms, abandonedTerms, unreadNodes);
     }
 
     public RecoveryState withAcceptedPosition(@Nullable LogPosition position) {
-        return new RecoveryState(generation, phase, position, gaps, keptTerms, abandonedTerms);
+        return new RecoveryState(generation, phase, position, gaps, keptTerms, abandonedTerms, unreadNodes);
     }
 
     public RecoveryState keepCopy(String nodeName, long term) {
         Map<String, Long> kept = new TreeMap<>(keptTerms);
         kept.put(nodeName, term);
-        return new RecoveryState(generation, phase, acceptedPosition, gaps, kept, abandonedTerms);
+        return new RecoveryState(generation, phase, acceptedPosition, gaps, kept, abandonedTerms, unreadNodes);
     }
 
     public RecoveryState forgetCopy(String nodeName) {
         Map<String, Long> kept = new TreeMap<>(keptTerms);
         kept.remove(nodeName);
-        return new RecoveryState(generation, phase, acceptedPosition, gaps, kept, abandonedTerms);
+        return new RecoveryState(generation, phase, acceptedPosition, gaps, kept, abandonedTerms, unreadNodes);
     }
 
     public RecoveryState abandonCopies(Collection<String> nodeNames, long term) {
@@ -102,7 +106,25 @@ public record RecoveryState(
             kept.remove(nodeName);
             abandoned.put(nodeName, term);
         }
-        return new RecoveryState(generation, phase, acceptedPosition, gaps, kept, abandoned);
+        return new RecoveryState(generation, phase, acceptedPosition, gaps, kept, abandoned, unreadNodes)
+                .withUnreadNodes(listUnreadNodes().stream()
+                        .filter(name -> !nodeNames.contains(name))
+                        .toList());
+    }
+
+    public List<String> listUnreadNodes() {
+        return unreadNodes == null ? List.of() : unreadNodes;
+    }
+
+    public RecoveryState withUnreadNodes(List<String> nodeNames) {
+        return new RecoveryState(
+                generation,
+                phase,
+                acceptedPosition,
+                gaps,
+                keptTerms,
+                abandonedTerms,
+                nodeNames.isEmpty() ? null : nodeNames);
     }
 
     public boolean hasGapAt(LogPosition position) {
@@ -143,6 +165,6 @@ public record RecoveryState(
     }
 
     private RecoveryState withGaps(List<Gap> newGaps) {
-        return new RecoveryState(generation, phase, acceptedPosition, newGaps, keptTerms, abandonedTerms);
+        return new RecoveryState(generation, phase, acceptedPosition, newGaps, keptTerms, abandonedTerms, unreadNodes);
     }
 }

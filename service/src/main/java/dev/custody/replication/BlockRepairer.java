@@ -2,6 +2,7 @@ package dev.custody.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.RepairBlocks;
@@ -15,6 +16,7 @@ import dev.custody.storage.GroupLog;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LostBlockException;
+import dev.custody.storage.RebuildRequestException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -101,6 +103,10 @@ final class BlockRepairer {
         // A marked replica repairs blocks too: it may be the only source, and must learn which blocks are lost.
         if (range == null || (repairs.size() >= MAX_RANGE_COUNT && !repairs.containsKey(range))) {
             replica.getCopy().markDamaged(cause);
+            if (cause instanceof RebuildRequestException
+                    && context.catalog().getFeatureLevel() >= FeatureLevels.SECOND) {
+                replica.getCopy().markRebuildRequested();
+            }
             return false;
         }
         addRepair(range, cause);

@@ -136,6 +136,11 @@ final class FollowerProgress {
         return damaged;
     }
 
+    /** Returns whether the follower is known to have no range that another replica could use. */
+    boolean lacksIntactRanges() {
+        return isEmpty() || (damaged && damagedRanges.isEmpty());
+    }
+
     /** Returns whether the follower has applied an entry that the primary's log lacks. */
     boolean hasDiverged() {
         return hasDiverged;
@@ -333,7 +338,8 @@ final class FollowerProgress {
             }
         } else if (needsCopy() && !primary.isRequired(node)) {
             // A copy discards the follower's log, so the placement must first stop vouching for it.
-            if (context.getTickCount() >= nextCopyTick) {
+            if (context.getTickCount() >= nextCopyTick
+                    && (canSendChanges() || !primary.getFollowers().awaitsIntactSource())) {
                 startCopy();
             } else if (logSender != null) {
                 logSender.probeIfIdle();

@@ -43,6 +43,7 @@ final class FollowerSet {
     private final Map<NodeId, FollowerProgress> followers = new LinkedHashMap<>();
     private final PayloadDistributor payloads;
     private final SecondCopySpace secondCopySpace;
+    private final UnreadCopies unreadCopies;
     private List<NodeId> requiredMembers = List.of();
     private List<String> requestedSuccessorNames = List.of();
     private int observedVersion = -1;
@@ -58,6 +59,7 @@ final class FollowerSet {
         shortage = new SpaceShortage(context);
         payloads = new PayloadDistributor(context, primary, followers.values());
         secondCopySpace = new SecondCopySpace(context, replica, primary, followers.values());
+        unreadCopies = new UnreadCopies(context, replica, followers.values());
     }
 
     boolean isRequired(NodeId node) {
@@ -88,25 +90,30 @@ final class FollowerSet {
         return pendingRebuildNames.contains(nodeName);
     }
 
-    /** Lists the running replicas that are marked as damaged or kept for an unread block, this one included. */
+    /** Lists the running replicas that are marked as damaged, this one included, and those kept for an unread block. */
     List<String> listDamagedNodes() {
         List<String> nodeNames = new ArrayList<>(Placements.listNames(listFollowers(FollowerProgress::isDamaged)));
         if (primary.getCopy().isDamaged()) {
             nodeNames.add(context.localNode().name());
         }
-        nodeNames.addAll(listKeptMemberNames());
+        nodeNames.addAll(unreadCopies.listNodes());
         return nodeNames.stream().distinct().sorted().toList();
     }
 
-    /** Lists the members that a move would remove, although they may have the only intact copy of a lost block. */
-    private List<String> listKeptMemberNames() {
+    /**
+     * Returns whether an operator has declared the primary's copy wrong, and another node may hold an intact one. A full image
+     * would count as intact, and replace that copy.
+     */
+    boolean awaitsIntactSource() {
+        if (!primary.getCopy().isRebuildRequested()) {
+            return false;
+        }
         Placement placement = replica.getPlacement();
-        return placement.inSync().stream()
-                .filter(member -> !placement.replicas().contains(member.name()))
-                .filter(member ->
-                        primary.getLostBlocks().hasUnreadBlock(member.name(), member.equals(context.localNode())))
-                .map(NodeId::name)
-                .toList();
+        List<String> holderNames = new ArrayList<>(placement.listHolders());
+        holderNames.retainAll(context.catalog().listStorageNodes());
+        holderNames.remove(context.localNode().name());
+        holderNames.removeAll(Placements.listNames(listFollowers(FollowerProgress::lacksIntactRanges)));
+        return holderNames.stream().anyMatch(name -> !Placements.isJustGivenUp(placement, name));
     }
 
     /** Returns whether every in-sync member, this one included, is known to have a damaged or an empty copy. */
@@ -191,7 +198,10 @@ final class FollowerSet {
 
     /** Returns whether no placement can count on the disk of {@code node}, under any of its boots. */
     boolean isCopyDispensable(NodeId node) {
-        return !containsName(requiredMembers, node.name()) && primary.isServing() && hasEnoughIntactMembers();
+        return !containsName(requiredMembers, node.name())
+                && !replica.getPlacement().recovery().listUnreadNodes().contains(node.name())
+                && primary.isServing()
+                && hasEnoughIntactMembers();
     }
 
     SecondCopySpace getSecondCopySpace() {
@@ -286,6 +296,7 @@ final class FollowerSet {
                         || !context.detector().isAvailable(preferredName))
                 && !shortage.isActive()
                 && requestedSuccessorNames.isEmpty()
+                && replica.getPlacement().recovery().listUnreadNodes().isEmpty()
                 && followers.size() == requiredMembers.size()
                 && followers.values().stream().allMatch(FollowerProgress::isIdle);
     }
@@ -293,6 +304,7 @@ final class FollowerSet {
     void close() {
         followers.values().forEach(FollowerProgress::close);
         secondCopySpace.close();
+        unreadCopies.close();
     }
 
     /** Returns the space on the fullest replica that commits wait for, this one included. */
@@ -416,6 +428,10 @@ final class FollowerSet {
     }
 
     private @Nullable Placement planPlacement(Placement placement, boolean mayAdmitJoiners) {
+        List<String> unreadNames = unreadCopies.planStoredNodes();
+        if (!unreadNames.equals(placement.recovery().listUnreadNodes())) {
+            return placement.withRecovery(placement.recovery().withUnreadNodes(unreadNames));
+        }
         NodeId successor = chooseSuccessor(placement);
         if (successor != null && context.handovers().tryStartHandover(replica)) {
             return Placements.handOver(placement, successor);
@@ -472,7 +488,7 @@ final class FollowerSet {
         removeIfEnoughRemain(members, member -> !member.equals(context.localNode()) && isExcluded(member));
         // A member that leaves deletes its copy, which may hold what the image of a damaged primary lacks.
         if (Placements.coversReplicas(placement, members) && !primary.getCopy().isDamaged()) {
-            List<String> keptNames = listKeptMemberNames();
+            List<String> keptNames = unreadCopies.listNodes();
             members.removeIf(member -> !member.equals(context.localNode())
                     && !placement.replicas().contains(member.name())
                     && !keptNames.contains(member.name()));
@@ -551,7 +567,7 @@ final class FollowerSet {
         }
         // A new term would abort the copies in progress, and its primary may not know of the unread blocks.
         if (!Placements.coversReplicas(placement, placement.inSync())
-                || !listKeptMemberNames().isEmpty()
+                || !unreadCopies.listFailingMembers().isEmpty()
                 || !successor.name().equals(placement.replicas().getFirst())) {
             return null;
         }

@@ -120,6 +120,32 @@ public final class GroupRecovery {
                         && Placements.isOnlyHolderOfAppliedEntry(copy.log(), copies));
     }
 
+    /**
+     * Lists the nodes that a recovery must give up before a placement that has forgotten its terms can continue. It is empty
+     * unless a log may go on behind an unreadable sector, and fewer than two complete ones show where it ends.
+     */
+    public static List<String> listNodesBlockingFirstTerm(Placement placement, Collection<CopyReport> copies) {
+        List<CopyReport> holders =
+                copies.stream().filter(copy -> copy.log().lastIndex() > 0).toList();
+        List<String> completeNames = listNames(holders, copy -> copy.log().complete());
+        if (!Placements.mayHaveForgottenTerms(placement)
+                || completeNames.size() >= Math.min(Placements.MIN_COPY_COUNT, holders.size())) {
+            return List.of();
+        }
+        CopyReport newest = Collections.max(
+                holders,
+                Comparator.comparing((CopyReport copy) -> copy.log().getLastPosition())
+                        .thenComparing(copy -> copy.log().complete())
+                        .thenComparing(copy -> copy.node().name()));
+        List<String> nodeNames = listNames(holders, copy -> !copy.log().complete() && !copy.equals(newest));
+        // If only the newest copy is incomplete, a replica without data stands in for it.
+        return nodeNames.isEmpty()
+                ? placement.replicas().stream()
+                        .filter(name -> !listNames(holders, _ -> true).contains(name))
+                        .toList()
+                : nodeNames;
+    }
+
     /** A copy whose log ends at an unreadable sector is incomplete, and may still be the one from which to continue. */
     private static List<String> omitNewestCopy(Collection<CopyReport> copies, List<String> emptiedNames) {
         if (emptiedNames.size() < 2) {
@@ -201,8 +227,8 @@ public final class GroupRecovery {
                 .toList();
         boolean risksDataLoss = Placements.isForgotten(placement) || intactMembers.size() < Placements.MIN_COPY_COUNT;
         // Without an in-sync copy, the newest one may be that of a former replica.
-        Stream<String> formerReplicas =
-                placement.formerReplicas().stream().filter(name -> intactMembers.isEmpty() && !isJustGivenUp(name));
+        Stream<String> formerReplicas = placement.formerReplicas().stream()
+                .filter(name -> intactMembers.isEmpty() && !Placements.isJustGivenUp(placement, name));
         List<String> silentNodes =
                 listRemaining(Stream.concat(listRequiredNodes(risksDataLoss).stream(), formerReplicas)).stream()
                         .filter(name -> !reports.containsKey(name))
@@ -221,10 +247,6 @@ public final class GroupRecovery {
         return risksDataLoss
                 ? planDataLoss(copies, intactMembers, describeRemainingCopies(reports))
                 : planRemoval(copies, members, intactMembers);
-    }
-
-    private boolean isJustGivenUp(String nodeName) {
-        return recovery.acceptedPosition() != null && recovery.abandonedTerms().containsKey(nodeName);
     }
 
     /** A lost node that runs with an empty disk can continue a group of which nothing else remains. */

@@ -36,6 +36,7 @@ final class LocalCopy {
      * @param damagedRanges all the known damage; null if there is none or it needs a full copy; empty if it needs a full copy
      *     unless reading the whole copy shows less
      * @param lineage null below feature level 2, and until the copy has joined a history
+     * @param rebuildRequested true if {@code group rebuild} has marked the copy at feature level 2, and otherwise null
      */
     record DurableState(
             @Stored("term") long term,
@@ -43,7 +44,8 @@ final class LocalCopy {
             @Stored("damaged") boolean damaged,
             @Stored("kept") boolean kept,
             @Stored("damagedRanges") @Nullable List<AddressRange> damagedRanges,
-            @Stored("lineage") @Nullable Lineage lineage) {}
+            @Stored("lineage") @Nullable Lineage lineage,
+            @Stored("rebuildRequested") @Nullable Boolean rebuildRequested) {}
 
     private final UUID groupId;
     private final GroupStore store;
@@ -76,7 +78,7 @@ final class LocalCopy {
     static DurableState readState(GroupStore store) {
         byte[] encodedState = store.getLog().getReplicaState();
         return encodedState.length == 0
-                ? new DurableState(0, false, false, false, null, null)
+                ? new DurableState(0, false, false, false, null, null, null)
                 : CODEC.decode(encodedState, DurableState.class);
     }
 
@@ -160,7 +162,13 @@ final class LocalCopy {
     void setKept(boolean kept) {
         if (kept != state.kept()) {
             saveState(new DurableState(
-                    state.term(), state.complete(), state.damaged(), kept, state.damagedRanges(), state.lineage()));
+                    state.term(),
+                    state.complete(),
+                    state.damaged(),
+                    kept,
+                    state.damagedRanges(),
+                    state.lineage(),
+                    state.rebuildRequested()));
         }
     }
 
@@ -171,18 +179,36 @@ final class LocalCopy {
 
     void setLineage(Lineage lineage) {
         saveState(new DurableState(
-                state.term(), state.complete(), state.damaged(), state.kept(), state.damagedRanges(), lineage));
+                state.term(),
+                state.complete(),
+                state.damaged(),
+                state.kept(),
+                state.damagedRanges(),
+                lineage,
+                state.rebuildRequested()));
     }
 
     void setTerm(long term) {
         saveState(new DurableState(
-                term, state.complete(), state.damaged(), state.kept(), state.damagedRanges(), state.lineage()));
+                term,
+                state.complete(),
+                state.damaged(),
+                state.kept(),
+                state.damagedRanges(),
+                state.lineage(),
+                state.rebuildRequested()));
     }
 
     void markComplete() {
         getLog().confirmEnd();
         saveState(new DurableState(
-                state.term(), true, state.damaged(), state.kept(), state.damagedRanges(), state.lineage()));
+                state.term(),
+                true,
+                state.damaged(),
+                state.kept(),
+                state.damagedRanges(),
+                state.lineage(),
+                state.rebuildRequested()));
     }
 
     void markDamaged(CorruptDataException cause) {
@@ -206,6 +232,22 @@ final class LocalCopy {
             damageListener.run();
         }
         saveDamage(true, isPermanent ? null : needsFullCopy ? List.of() : ranges);
+    }
+
+    boolean isRebuildRequested() {
+        return state.rebuildRequested() != null;
+    }
+
+    /** Call it after {@link #markDamaged}. Only a full image ends both marks. */
+    void markRebuildRequested() {
+        saveState(new DurableState(
+                state.term(),
+                state.complete(),
+                state.damaged(),
+                state.kept(),
+                state.damagedRanges(),
+                state.lineage(),
+                true));
     }
 
     /** Ends the marks of {@code intactRanges}, which have been read correctly in all layers. */
@@ -289,7 +331,8 @@ final class LocalCopy {
                 isDamaged,
                 false,
                 isDamaged ? ranges : null,
-                isExtended ? state.lineage() : null)));
+                isExtended ? state.lineage() : null,
+                isExtended ? state.rebuildRequested() : null)));
         var successor = new LocalCopy(groupId, installed, factory, damageListener);
         successor.replacedRanges = replicaImport.listReplacedRanges();
         return successor;
@@ -330,7 +373,14 @@ final class LocalCopy {
     }
 
     private void saveDamage(boolean damaged, @Nullable List<AddressRange> ranges) {
-        saveState(new DurableState(state.term(), state.complete(), damaged, state.kept(), ranges, state.lineage()));
+        saveState(new DurableState(
+                state.term(),
+                state.complete(),
+                damaged,
+                state.kept(),
+                ranges,
+                state.lineage(),
+                state.rebuildRequested()));
     }
 
     private void saveState(DurableState newState) {

@@ -7,6 +7,7 @@ import dev.custody.model.Placement;
 import dev.custody.model.RecoveryState;
 import dev.custody.replication.ReplicationMessage.LogReport;
 import dev.custody.runtime.CoalescedTask;
+import dev.custody.storage.GroupLog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -52,6 +53,9 @@ final class LogComparison {
     private boolean synced;
     private boolean stallLogged;
 
+    /** Whether this copy has won, and the last survey found too few complete ones for the placement's first term. */
+    private boolean isFirstTermBlocked;
+
     LogComparison(ReplicationContext context, Replica replica) {
         this.context = context;
         this.replica = replica;
@@ -59,7 +63,9 @@ final class LogComparison {
         participants = Placements.listParticipants(placement);
         reconcileTask = new CoalescedTask(context.loop(), this::reconcileState);
         startTick = context.getTickCount();
-        if (placement.term() == 0) {
+        GroupLog log = replica.getCopy().getLog();
+        boolean hasUnreadEnd = log.mayLackEntries() && log.getLastIndex() > 0;
+        if (placement.term() == 0 && !(hasUnreadEnd && Placements.mayHaveForgottenTerms(placement))) {
             // The mark tells this copy from a wiped one after a crash.
             replica.getCopy().markComplete();
         }
@@ -92,7 +98,10 @@ final class LogComparison {
             } else {
                 proposeTerm(findHighestTerm());
             }
-        } else if (isStalled()) {
+        } else {
+            isFirstTermBlocked = false;
+        }
+        if (isStalled()) {
             replica.getGapFiller()
                     .requestEntries(
                             candidates.values().stream().map(CopyReport::node).toList());
@@ -101,7 +110,7 @@ final class LogComparison {
 
     /** Returns whether all members have reported, and only an operator's recovery can continue the group. */
     boolean isStalled() {
-        return hasEnoughReports() && !hasEnoughCopies();
+        return isFirstTermBlocked || (hasEnoughReports() && !hasEnoughCopies());
     }
 
     void receiveReport(NodeId sender, LogReport report) {
@@ -228,7 +237,16 @@ final class LogComparison {
             replica.proposePlacement(Placements.replaceInSync(placement, members));
         } else if ((context.catalog().isNodeListConfirmed(placement.recovery().generation()) && survey.isComplete())
                 || hasNewGroupTimedOut()) {
-            proposeTerm(Math.max(findHighestTerm(), findHighestTerm(copies)));
+            List<CopyReport> allCopies = new ArrayList<>(candidates.values());
+            allCopies.addAll(copies);
+            isFirstTermBlocked = !GroupRecovery.listNodesBlockingFirstTerm(placement, allCopies)
+                    .isEmpty();
+            if (isFirstTermBlocked) {
+                // The survey asks these nodes again, because their next start may read the whole log.
+                copies.removeIf(copy -> !copy.log().complete() && copy.log().lastIndex() > 0);
+            } else {
+                proposeTerm(findHighestTerm(allCopies));
+            }
         }
     }
 

@@ -39,7 +39,11 @@ final class Placements {
 
     /** Returns the nodes that hold or should hold the group. */
     static List<String> listInvolvedNodes(Placement placement) {
-        return Stream.concat(placement.replicas().stream(), listNames(placement.inSync()).stream())
+        return Stream.of(
+                        placement.replicas(),
+                        listNames(placement.inSync()),
+                        placement.recovery().listUnreadNodes())
+                .flatMap(List::stream)
                 .distinct()
                 .toList();
     }
@@ -80,6 +84,12 @@ final class Placements {
         return acceptedPosition == null || !acceptedPosition.isAfter(report.getLastPosition());
     }
 
+    /** Returns whether an operator has given up the node's copy, and the group has no second member yet. */
+    static boolean isJustGivenUp(Placement placement, String nodeName) {
+        RecoveryState recovery = placement.recovery();
+        return recovery.acceptedPosition() != null && recovery.abandonedTerms().containsKey(nodeName);
+    }
+
     static long raiseToGeneration(Placement placement, long term) {
         return Math.max(term, placement.recovery().generation() << GENERATION_SHIFT);
     }
@@ -96,6 +106,11 @@ final class Placements {
     /** See {@link GroupRecovery#markForgotten}. It is true until the placement's first term. */
     static boolean isForgotten(Placement placement) {
         return placement.term() == 0 && placement.recovery().acceptedPosition() != null;
+    }
+
+    /** Returns whether the placement has no term yet, although a region recovery may have lost a history of the group. */
+    static boolean mayHaveForgottenTerms(Placement placement) {
+        return placement.term() == 0 && placement.recovery().awaitsAllNodes();
     }
 
     /** Returns whether no earlier primary can have served: the term began with empty logs, and without a recovery. */

@@ -354,7 +354,10 @@ final class Replica {
 
     /** Followers retain the log too, because one of them may be the primary when the absent replica returns. */
     private void updateLogRetention() {
-        copy.setLogRetained(!Placements.coversReplicas(placement, placement.inSync()));
+        boolean lacksUnreadNode = placement.recovery().listUnreadNodes().stream()
+                .anyMatch(name -> placement.inSync().stream()
+                        .noneMatch(member -> member.namesBoot() && member.name().equals(name)));
+        copy.setLogRetained(lacksUnreadNode || !Placements.coversReplicas(placement, placement.inSync()));
     }
 
     private LogComparison getComparison() {

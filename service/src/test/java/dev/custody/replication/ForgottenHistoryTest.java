@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy is deleted or overwritten only if the present history provably contains it. */
 class ForgottenHistoryTest extends GroupFixture {
@@ -148,6 +150,58 @@ class ForgottenHistoryTest extends GroupFixture {
 
         assertGroupConvergesWith(3);
         assertThat(getPlacement().recoveryTerm()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n1 n2 n3", "n4 n5 n1"})
+    void laterStartReadsEndOfLogOfForgottenGroup(String replicaNames) {
+        forgetGroupWithUnreadableLog(replicaNames, "n1", "n2", "n3");
+        runForSeconds(30);
+
+        cutPower("n1", "n2", "n3");
+        region.listNodes().forEach(node -> node.getVolume().mendSectors());
+        startNodes("n1", "n2", "n3");
+
+        assertGroupConvergesWith(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n1 n2 n3", "n4 n5 n1"})
+    void recoveryContinuesForgottenGroupBeforeUnreadableEndOfLog(String replicaNames) {
+        forgetGroupWithUnreadableLog(replicaNames, "n1", "n2", "n3");
+        assertGroupStallsForSeconds(30);
+
+        List<String> lostNames = GroupRecovery.listNodesBlockingFirstTerm(
+                getPlacement(),
+                region.surveyCopies(getPlacement(), region.listNodeNames()).values());
+        assertThat(lostNames).isNotEmpty();
+        history.discardFrom(3);
+        assertThat(recoverGroup(Set.copyOf(lostNames), true).risksDataLoss()).isTrue();
+
+        region.commitWrites(groupId, 1);
+        assertGroupConvergesWith(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n1 n2 n3", "n4 n5 n1"})
+    void continuesForgottenGroupIfTwoCopiesAreComplete(String replicaNames) {
+        forgetGroupWithUnreadableLog(replicaNames, "n1");
+
+        assertGroupConvergesWith(4);
+    }
+
+    /** The fourth write is in a sector that {@code nodeNames} cannot read. */
+    private void forgetGroupWithUnreadableLog(String replicaNames, String... nodeNames) {
+        String groupName = getPlacement().groupName();
+        runForSeconds(30);
+        region.commitWrites(groupId, 1);
+        cutPower("n1", "n2", "n3", "n4", "n5");
+        List.of(nodeNames).forEach(name -> breakLastSegment(name, 0));
+        region.getCatalog().forgetPlacement(groupId);
+        region.getCatalog().createPlacement(groupName, List.of(replicaNames.split(" ")));
+        region.getCatalog().compareAndSet(GroupRecovery.markForgotten(getPlacement(), 0));
+        startNodes("n1", "n2", "n3", "n4", "n5");
+        runForSeconds(5);
     }
 
     /** Stores the placement that release 0.4.0 chose for a new group. */

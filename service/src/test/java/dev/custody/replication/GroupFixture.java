@@ -6,8 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.custody.model.Placement;
 import dev.custody.replication.GroupRecovery.Plan;
+import dev.custody.simulation.InMemoryVolume;
+import dev.custody.storage.file.FileKind;
 import dev.custody.transport.WireCodec;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -46,6 +49,16 @@ abstract class GroupFixture {
 
     void startNodes(String... nodeNames) {
         List.of(nodeNames).forEach(name -> region.getNode(name).start());
+    }
+
+    void breakLastSegment(String nodeName, long position) {
+        InMemoryVolume volume = region.getNode(nodeName).getVolume();
+        volume.breakSector(
+                volume.listFiles().stream()
+                        .filter(FileKind.SEGMENT::matchesName)
+                        .max(Comparator.comparingLong(FileKind::parseNumber))
+                        .orElseThrow(),
+                position);
     }
 
     Plan.Accepted recoverGroup(Set<String> lostNodes, boolean acceptDataLoss) {

@@ -13,12 +13,12 @@ import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.AddressRange;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.RebuildRequestException;
 import dev.custody.storage.UnreadableSectorException;
 import dev.custody.storage.file.FileKind;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -395,6 +395,49 @@ class RepairTest extends GroupFixture {
         assertTrue(replicas.stream().anyMatch(name -> holdsBlock(name, 1, block)));
     }
 
+    @ParameterizedTest
+    @CsvSource({"n1 n2, 0", "n1 n2, 200", "n1 n2 n3 n4 n5, 0"})
+    void moveKeepsRestartedMembersWithTheOnlyIntactCopiesOfABlock(String restartedNames, int writeCount) {
+        runForSeconds(30);
+        byte[] block = readBlock("n1", 1);
+        rebuildEmptyReplicaWithoutReadableSector();
+        List<String> replicas = List.of("n3", "n4", "n5");
+        region.getCatalog().setReplicas(groupId, replicas);
+        runForSeconds(60);
+
+        cutPower(restartedNames.split(" "));
+        runForSeconds(30);
+        for (int count = 0; count < writeCount; count++) {
+            // This trims the log, and overwrites no block.
+            getPrimaryLog().append(new byte[0], null);
+            runForSeconds(1);
+        }
+        startNodes(restartedNames.split(" "));
+        runForSeconds(120);
+
+        assertTrue(Stream.of("n1", "n2").allMatch(name -> region.getNode(name).storesGroup(groupId)));
+        assertEquals(List.of("n1", "n2"), getPrimaryLog().listDamagedNodes());
+        Stream.of("n1", "n2").forEach(name -> region.getNode(name).getVolume().mendSectors());
+        runForSeconds(180);
+        assertEquals(replicas, getPlacement().listHolders());
+        assertTrue(replicas.stream().allMatch(name -> holdsBlock(name, 1, block)));
+        assertFalse(region.getNode("n1").storesGroup(groupId));
+    }
+
+    @Test
+    void stoppedMemberWithAnUnreadableBlockRemainsAHolderUntilItIsRemoved() {
+        rebuildEmptyReplicaWithoutReadableSector();
+        region.getCatalog().setReplicas(groupId, List.of("n3", "n4", "n5"));
+        runForSeconds(60);
+        cutPower("n1", "n2");
+        runForSeconds(30);
+
+        region.getCatalog().forgetNode("n1");
+        runForSeconds(5);
+
+        assertEquals(List.of("n3", "n4", "n5", "n2"), getPlacement().listHolders());
+    }
+
     @Test
     void moveEndsOnceTheMembersWithAnUnreadableBlockAreStopped() {
         rebuildEmptyReplicaWithoutReadableSector();
@@ -520,6 +563,55 @@ class RepairTest extends GroupFixture {
         assertTrue(hasSentFullCopy(recorder));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaThatAwaitsRequestedRebuildIsNoSourceWhileAnIntactCopyIsAbsent(boolean isRestarted) {
+        replaceSourceOfRequestedRebuild();
+        if (isRestarted) {
+            cutPower("n1", "n2");
+            startNodes("n1", "n2");
+        }
+        runForSeconds(60);
+        region.commitWrites(groupId, 1);
+
+        assertEquals(List.of("n1", "n2"), getPrimaryLog().listDamagedNodes());
+        startNodes("n3");
+        runForSeconds(10);
+        assertTrue(region.getNode("n3").storesGroup(groupId));
+        // The controller prefers a former replica that can catch up.
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n3"));
+        var recorder = new MessageRecorder(region.getFabric());
+        region.waitUntil("n3 leads", () -> region.getNode("n3").isPrimaryOf(groupId) || hasSentFullCopy(recorder));
+        assertEquals("n3", getPlacement().primary().name());
+        runForSeconds(60);
+        assertGroupConvergesWith(history.listValues().size());
+        assertEquals(List.of(), getPrimaryLog().listDamagedNodes());
+    }
+
+    @Test
+    void replicaThatAwaitsRequestedRebuildIsCopiedOnceTheAbsentNodeIsRemoved() {
+        replaceSourceOfRequestedRebuild();
+        runForSeconds(60);
+
+        region.getCatalog().forgetNode("n3");
+        runForSeconds(60);
+
+        assertTrue(region.hasConverged(groupId));
+        assertEquals(List.of(), getPrimaryLog().listDamagedNodes());
+    }
+
+    /** Marks n1 and n2 as {@code group rebuild} does, and replaces n3, which fails at that moment, with n4. */
+    private void replaceSourceOfRequestedRebuild() {
+        runForSeconds(30);
+        cutPower("n3");
+        for (String name : List.of("n1", "n2")) {
+            region.getNode(name).getStore().openGroup(groupId).requestRebuild(new RebuildRequestException(1));
+        }
+        runForSeconds(10);
+        region.commitWrites(groupId, 1);
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
+    }
+
     /** The other member returns with an empty or an outdated disk. Address 1 has data, and address 100 is a hole. */
     @ParameterizedTest
     @CsvSource({"1, false", "100, false", "1, true", "100, true"})
@@ -594,16 +686,6 @@ class RepairTest extends GroupFixture {
                 .getFirst()
                 .findStateMachine(groupId)
                 .getLog();
-    }
-
-    private void breakLastSegment(String nodeName, long position) {
-        InMemoryVolume volume = region.getNode(nodeName).getVolume();
-        volume.breakSector(
-                volume.listFiles().stream()
-                        .filter(FileKind.SEGMENT::matchesName)
-                        .max(Comparator.comparingLong(FileKind::parseNumber))
-                        .orElseThrow(),
-                position);
     }
 
     private static boolean hasSentFullCopy(MessageRecorder recorder) {
