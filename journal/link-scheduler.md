@@ -62,7 +62,5 @@ Not tested: packet loss, and socket buffer limits on a real long path. The emula
 
 ## `ResyncPriorityIT`
 
-It failed once under overload: the second resync received 1,437,696 bytes while the first received 4,255,744, which is a third. The test expects that at most 2.5 MiB are
-in flight in the previous order, and so waits for 8 MiB of the first resync before it measures. Sampling two runs showed 3.4 to 3.7 MB for the former first group after a change of priority.
-On one of four connections of the emulated link, 4.2 MB would drain at a third of the other's rate until the end of the measurement.
-That fits the failure, but was not reproduced. The order itself was right in all four samples. The test is unchanged.
+It failed twice under overload. The first guess was that data in flight in the previous order outlasts the 8 MiB for which the test waits.
+A trace of the sender showed another cause: [a burst of receipts tripled the window](bugs/burst-of-receipts-overrides-priority.md). The test is unchanged.

@@ -24,6 +24,7 @@ final class LinkCapacity {
     /** A quarter of the longest window, which can therefore grow fourfold in each round trip. */
     private static final long RATE_INTERVAL_MILLIS = LinkDelay.MAX_WINDOW_MILLIS / 4;
 
+    private static final long LONG_RATE_INTERVAL_MILLIS = 1000;
     private static final long BURST_MILLIS = 50;
     private static final double SATURATED_FRACTION = 0.9;
 
@@ -31,13 +32,14 @@ final class LinkCapacity {
     private final LinkDelay delay = new LinkDelay();
     private final SlowLinkWindow slowLink = new SlowLinkWindow();
     private final ChunkLatency chunkLatency = new ChunkLatency();
-    private final RateEstimator recentDeliveries = new RateEstimator(1000);
+    private final RateEstimator recentDeliveries = new RateEstimator(LONG_RATE_INTERVAL_MILLIS);
     private final RateEstimator windowByteMillis = new RateEstimator(RATE_INTERVAL_MILLIS);
     private final TokenBucket bucket;
     private long ceilingBytesPerSecond;
     private long minWindowBytes = MIN_WINDOW_BYTES;
     private long updateMillis;
     private long peakInFlightBytes;
+    private long minLatencyMillis = Long.MAX_VALUE;
     private double windowBytes = MIN_WINDOW_BYTES;
 
     LinkCapacity(long nowMillis) {
@@ -73,6 +75,7 @@ final class LinkCapacity {
     }
 
     void recordLatency(long nowMillis, long latencyMillis, long controlDelayMillis) {
+        minLatencyMillis = Math.min(minLatencyMillis, latencyMillis);
         delay.recordLatency(nowMillis, latencyMillis);
         slowLink.updateWindow(nowMillis, delay.getDelayMillis(), controlDelayMillis, minWindowBytes);
     }
@@ -91,8 +94,7 @@ final class LinkCapacity {
         updateMillis = nowMillis;
         bucket.refillTokens(nowMillis, ceilingBytesPerSecond / 1000.0, BURST_MILLIS);
         windowBytes = Math.max(
-                (double) (minWindowBytes
-                        + windowDeliveries.getBytesPerSecond(nowMillis) * delay.getWindowMillis() / 1000),
+                (double) (minWindowBytes + estimateBytesPerSecond() * delay.getWindowMillis() / 1000),
                 windowBytes * StrictMath.pow(0.5, elapsedMillis / WINDOW_HALF_LIFE_MILLIS));
     }
 
@@ -113,9 +115,7 @@ final class LinkCapacity {
     LinkStatus describeLink(boolean hasRefusedCredit) {
         boolean isNearCeiling =
                 windowDeliveries.getBytesPerSecond(updateMillis) >= ceilingBytesPerSecond * SATURATED_FRACTION;
-        long meanLatencyMillis =
-                windowByteMillis.getBytes(updateMillis) / Math.max(1, windowDeliveries.getBytes(updateMillis));
-        boolean hasLongQueue = meanLatencyMillis >= LinkDelay.MAX_WINDOW_MILLIS;
+        boolean hasLongQueue = computeMeanLatencyMillis() >= LinkDelay.MAX_WINDOW_MILLIS;
         return new LinkStatus(
                 recentDeliveries.getBytesPerSecond(updateMillis),
                 delay.hasQueue() || (hasRefusedCredit && (isNearCeiling || hasLongQueue || slowLink.isLimiting())),
@@ -123,5 +123,20 @@ final class LinkCapacity {
                 chunkLatency.getMinMillis(),
                 peakInFlightBytes,
                 slowLink.isLimiting());
+    }
+
+    /**
+     * Behind a long queue, a burst of receipts overstates the link's rate. A window that followed it would exceed what the
+     * first flow in order requests, and the next flow would get the rest.
+     */
+    private long estimateBytesPerSecond() {
+        long bytesPerSecond = windowDeliveries.getBytesPerSecond(updateMillis);
+        return computeMeanLatencyMillis() - minLatencyMillis < LONG_RATE_INTERVAL_MILLIS
+                ? bytesPerSecond
+                : Math.min(bytesPerSecond, recentDeliveries.getBytesPerSecond(updateMillis));
+    }
+
+    private long computeMeanLatencyMillis() {
+        return windowByteMillis.getBytes(updateMillis) / Math.max(1, windowDeliveries.getBytes(updateMillis));
     }
 }
