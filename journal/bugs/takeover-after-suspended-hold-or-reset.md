@@ -7,4 +7,4 @@
 - **Cost.** A `hold` group now needs an operator after such an outage, like any other, and so does every group after a reset that comes later than the limit.
 - **Tests.** `WitnessOutageTest.leavesTheTakeoverToAnOperatorAfterThePeerHasSuspendedItsHold`, `WitnessScenarioTest.restartedWitnessAllowsATakeoverFromALostRegionOnlyAfterAReset`.
 - **Changed tests.** The latter, and the `HOLD` case of `takesOverAfterOutageOfWitnessAndLinkOnlyWithinTheLimit`, expected the takeover beyond the limit. They now expect it only within the limit, and the span otherwise.
-- **Open.** The witness cannot tell a lost region from an isolated one that writes, so any other long delay of the standby has the same effect. That was not run.
+- **Later.** The witness cannot tell a lost region from an isolated one that writes, so any other long delay of the standby had [the same effect](delayed-takeover-from-isolated-region.md).

@@ -92,6 +92,49 @@ final class WitnessOutageTest {
         assertThat(sites.getSouthState()).isEqualTo(CustodyState.STANDBY);
     }
 
+    @ParameterizedTest
+    @CsvSource({"200, STANDBY", "40, ACTIVE"})
+    void takesOverFromIsolatedPeerAfterOutageOfStandbyGroupOnlyWithinTheLimit(
+            int outageSeconds, CustodyState expectedState) {
+        var sites = new WitnessFixture(1, Duration.ofSeconds(30), OnIsolation.CONTINUE);
+        sites.southWriter.stopWriting();
+        long isolationMillis = sites.getTimeMillis();
+        sites.isolateNorth();
+        sites.runFor(5);
+        // The nodes keep the catalog and the witness, but the group has no quorum.
+        sites.pair.south.region().getNetwork().setDropFilter(_ -> true);
+        sites.runFor(outageSeconds);
+
+        sites.pair.south.region().getNetwork().setDropFilter(_ -> false);
+        sites.runFor(120);
+
+        assertThat(sites.northWriter.measureLongestGapMillis(isolationMillis)).isLessThan(5_000);
+        assertThat(sites.getSouthState()).isEqualTo(expectedState);
+        if (expectedState == CustodyState.STANDBY) {
+            assertThat(sites.pair.south.awaitStatus(GROUP_NAME).peer().takeoverLossSeconds())
+                    .isGreaterThan(outageSeconds + 120);
+            sites.pair.runJob(sites.pair.south, JobAction.TAKEOVER);
+            assertThat(sites.getSouthState()).isEqualTo(CustodyState.ACTIVE);
+        }
+    }
+
+    @Test
+    void takesOverFromLostPeerAfterStandbyPrimaryFailsAtTheEndOfThePeriod() {
+        var sites = new WitnessFixture(1, Duration.ofMinutes(4), OnIsolation.CONTINUE);
+        sites.northWriter.stopWriting();
+        sites.southWriter.stopWriting();
+        sites.applyRpo(Duration.ofSeconds(5));
+        sites.runFor(55);
+        sites.pair.north.region().listNodes().forEach(SimulatedNode::crash);
+        sites.runFor(230);
+        assertThat(sites.getSouthState()).isEqualTo(CustodyState.STANDBY);
+
+        sites.pair.findPrimary(sites.pair.south).crash();
+        sites.runFor(270);
+
+        assertThat(sites.getSouthState()).isEqualTo(CustodyState.ACTIVE);
+    }
+
     /** The delays cover the interval at which an idle group is advanced. */
     @ParameterizedTest
     @ValueSource(ints = {10, 12, 14})

@@ -24,10 +24,9 @@ import org.jspecify.annotations.Nullable;
  * witness, it also waits until the peer's leases have ended, and limits the loss.
  */
 public final class AutomaticTakeover {
-    /** Each automatic takeover of either region within this time doubles the period, up to {@link #MAX_DOUBLING_COUNT} times. */
+    /** Each automatic takeover of either region within this time extends the period. */
     private static final Duration DAMPING_WINDOW = Duration.ofDays(1);
 
-    private static final int MAX_DOUBLING_COUNT = 5;
     private static final Duration DAMPING_LOG_INTERVAL = Duration.ofMinutes(10);
 
     private final PrimaryContext context;
@@ -91,10 +90,9 @@ public final class AutomaticTakeover {
     }
 
     private boolean hasSilenceLasted(long nowMillis, long periodMillis) {
-        int takeoverCount =
-                context.getProposed().getTakeoverDamping().remainingMillis().size();
+        TakeoverDamping damping = context.getProposed().getTakeoverDamping();
         return mirror.hasSilenceLasted(nowMillis, periodMillis)
-                && mirror.hasSilenceLasted(nowMillis, periodMillis << Math.min(MAX_DOUBLING_COUNT, takeoverCount));
+                && mirror.hasSilenceLasted(nowMillis, damping.extendPeriod(periodMillis));
     }
 
     /** No wall clock counts, so time without a primary and the part that a primary has not logged only lengthen the window. */

@@ -1,5 +1,7 @@
 package dev.custody.group.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.Layout;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits what an automatic takeover may lose to the RPO and the takeover's period. A witness lets the peer go on writing
  * through a cut of any length, so the loss runs from the standby's {@link StandbyCompleteness} to the witness's last
- * contact with the peer.
+ * contact with the peer. An isolated peer writes after that contact too, so a delayed takeover's delay also counts.
  */
 public final class TakeoverLoss {
     /** The evidence of an idle group is renewed and logged this often within the limit, so that it qualifies on any replica. */
@@ -18,6 +20,9 @@ public final class TakeoverLoss {
 
     /** With a lower limit, the interval at which an idle group is advanced would use up too much of it. */
     private static final long MIN_IDLE_LIMIT_MILLIS = 20_000;
+
+    /** One node's failure restarts the period twice: when the primary's role leaves that node, and when it returns. */
+    private static final int MAX_PERIOD_COUNT = 3;
 
     private final PrimaryContext context;
     private final PeerChannel channel;
@@ -56,7 +61,7 @@ public final class TakeoverLoss {
         }
         Long contactMillis = context.getWitness().findPeerContactMillis(nowMillis);
         long silenceMillis = contactMillis == null ? Leases.HOLDER_MILLIS : nowMillis - contactMillis;
-        return completeness.measureConfirmedAgeMillis() - silenceMillis <= limitMillis;
+        return !exceedsLimit(silenceMillis, limitMillis);
     }
 
     /** Returns the span that a takeover may lose, if the witness no longer hears the peer and the span exceeds the limit. */
@@ -71,8 +76,25 @@ public final class TakeoverLoss {
         if (contactMillis == null || nowMillis - contactMillis < Leases.GRANTOR_MILLIS) {
             return null;
         }
-        long lossMillis = completeness.measureConfirmedAgeMillis() - (nowMillis - contactMillis);
-        return lossMillis > limitMillis ? lossMillis / 1000.0 : null;
+        long silenceMillis = nowMillis - contactMillis;
+        if (!exceedsLimit(silenceMillis, limitMillis)) {
+            return null;
+        }
+        // Beyond that wait the peer is assumed to be isolated, so the span includes all of the silence.
+        long ageMillis = completeness.measureConfirmedAgeMillis();
+        return (silenceMillis > computeMaxWaitMillis() ? ageMillis : ageMillis - silenceMillis) / 1000.0;
+    }
+
+    /** Of the witness's {@code silenceMillis}, only the time that a takeover needs counts as free of writes. */
+    private boolean exceedsLimit(long silenceMillis, long limitMillis) {
+        return completeness.measureConfirmedAgeMillis() - Math.min(silenceMillis, computeMaxWaitMillis()) > limitMillis;
+    }
+
+    private long computeMaxWaitMillis() {
+        GroupState state = context.getProposed();
+        long periodMillis =
+                requireNonNull(requireNonNull(state.getChain().getLayout()).spec().autoTakeoverMillis());
+        return MAX_PERIOD_COUNT * state.getTakeoverDamping().extendPeriod(periodMillis) + Leases.GRANTOR_MILLIS;
     }
 
     /** Returns null unless the pair has a witness, and this standby may take over automatically. */

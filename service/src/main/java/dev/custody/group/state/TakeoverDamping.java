@@ -15,6 +15,13 @@ public record TakeoverDamping(
         @Stored("remainingMillis") List<Long> remainingMillis) {
     static final TakeoverDamping NONE = new TakeoverDamping(0, List.of());
 
+    private static final int MAX_DOUBLING_COUNT = 5;
+
+    /** Doubles {@code periodMillis} for each takeover, up to {@link #MAX_DOUBLING_COUNT} times. */
+    public long extendPeriod(long periodMillis) {
+        return periodMillis << Math.min(MAX_DOUBLING_COUNT, remainingMillis.size());
+    }
+
     public TakeoverDamping addTakeover(long epoch, long windowMillis) {
         return new TakeoverDamping(
                 epoch,
