@@ -12,4 +12,4 @@ Found by a model tester of 0.4.0, with `point_hides_damaged_source`. The group w
 
 The first version also blocked every later reseed, and a restore whose disks had other numbers. Three cases of `FeaturePairsTest` found that, only in the full run.
 The rule now uses epochs: the block must be shared with a backup from before a restore since the base. A reseed has no base, so any retained restore counts, and a block that was
-restored intact and lost later is sent as lost. [That remainder](reseed-hides-lost-block.md) is a known issue.
+restored intact and lost later was sent as lost. [That remainder](reseed-hides-lost-block.md) has its own fix.

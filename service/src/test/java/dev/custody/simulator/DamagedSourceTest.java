@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block that the standby lacks is damaged in the active region. */
 class DamagedSourceTest {
@@ -83,9 +82,6 @@ class DamagedSourceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "nothing records which blocks were lost at the restore",
-            withExceptions = AssertionError.class)
     void namesDamageOfBlockThatWasRestoredIntactInAReseed() {
         assertThat(loseBlockAfterRestoreAndReseed(FILLER_BYTES)).isEqualTo(Protection.SOURCE_DAMAGED);
     }

@@ -8,6 +8,7 @@ import static dev.custody.simulator.BackupFixture.findLabel;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.mirror.MirrorMessage;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupMessage;
@@ -120,6 +121,27 @@ final class LostBackupBlockTest {
 
         var read = new GroupRequest.Read(attachDisk(north, CLONE_NAME, null), LOST_OFFSET, BLOCK_BYTES);
         assertThat(north.awaitReply(CLONE_NAME, read).error()).isEqualTo(DiskError.CORRUPT_DATA);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reseedsLostBlocksOfRestoreInPlace(boolean isRestoreMirrored) {
+        fixture.survivor.close();
+        completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
+        pair.awaitMirrored();
+        damageBlocks(north.region().listNodes());
+        pair.link.setDropFilter(message -> !isRestoreMirrored && message instanceof MirrorMessage.DeltaChunk);
+        BackupFixture.startJob(north, JobAction.RESTORE_IN_PLACE, fixture.selectBackup());
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+
+        for (int index = 0; index < 2; index++) {
+            pair.restartRegion(north, _ -> {});
+            completeJob(south, JobAction.RESEED, JobTarget.NONE);
+            pair.link.setDropFilter(_ -> false);
+            pair.awaitMirrored();
+        }
+
+        checkOnlyLostRangeFails(north, GROUP_NAME, null);
     }
 
     @Test

@@ -441,7 +441,7 @@ public final class DeltaSender {
                 rules.computePrecedence(report),
                 context.getLayers()
                         .markLostBlocks(
-                                block -> !isBranchTransfer && damage.isLostInRestore(base.snapshot(), block), false),
+                                block -> !isBranchTransfer && damage.acceptLostBlock(base.snapshot(), block), false),
                 exception -> damage.reportDamage(target.layerId(), exception));
         resumedBytes = startAddress == 0 ? 0 : report.stagedBytes();
         transfer.deductStagedBytes(resumedBytes);

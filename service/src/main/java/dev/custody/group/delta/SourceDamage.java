@@ -12,6 +12,9 @@ import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.Query;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.model.FeatureLevels;
+import dev.custody.storage.AddressRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,9 @@ import org.slf4j.LoggerFactory;
  */
 final class SourceDamage {
     private static final Logger LOG = LoggerFactory.getLogger(SourceDamage.class);
+
+    /** Bounds the group's state. A lost block beyond these ranges blocks a reseed, like any other. */
+    private static final int MAX_MIRRORED_LOSS_COUNT = 64;
 
     private final PrimaryContext context;
 
@@ -60,10 +66,38 @@ final class SourceDamage {
     }
 
     /**
+     * Returns whether the delta from {@code base} may carry {@code block} as lost, and then records it. A reseed also covers restores that
+     * the peer has acknowledged. A block of those was intact at the restore, unless it is recorded.
+     */
+    boolean acceptLostBlock(Snapshot base, DamagedBlocks block) {
+        if (!context.hasFeatureLevel(FeatureLevels.SECOND)) {
+            return isLostInRestore(base, block);
+        }
+        var range = new AddressRange(block.startAddress(), block.endAddress());
+        if (context.getProposed().listMirroredLosses().stream().anyMatch(loss -> loss.containsRange(range))) {
+            return isLostInRestore(base, block);
+        }
+        Snapshot acknowledged = context.getCommitted().getChain().getOldest().snapshot();
+        boolean isAccepted = isLostInRestore(base.isInitial() ? acknowledged : base, block);
+        if (isAccepted) {
+            context.getLoop().execute(() -> recordMirroredLoss(range));
+        }
+        return isAccepted;
+    }
+
+    private void recordMirroredLoss(AddressRange range) {
+        List<AddressRange> recorded = context.getProposed().listMirroredLosses();
+        List<AddressRange> merged = AddressRange.mergeRanges(recorded, List.of(range));
+        if (!context.isStopped() && !merged.equals(recorded) && merged.size() <= MAX_MIRRORED_LOSS_COUNT) {
+            context.propose(new GroupCommand.RecordMirroredLosses(merged));
+        }
+    }
+
+    /**
      * Returns whether {@code block} is lost, and a restore in place since the delta's {@code base} took it from a backup, and replaced
      * another. Any other block is a write that the standby lacks, or one that it has had intact.
      */
-    boolean isLostInRestore(Snapshot base, DamagedBlocks block) {
+    private boolean isLostInRestore(Snapshot base, DamagedBlocks block) {
         // The read may have outlasted its transfer, and the target's layer with it.
         return context.getLog().isLostOnAllReplicas(block)
                 && context.getCommitted().listRetainedLayerIds().contains(block.layerId())

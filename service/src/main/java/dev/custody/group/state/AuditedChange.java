@@ -124,6 +124,7 @@ public record AuditedChange(
                     GroupCommand.RecordCompleteness _,
                     GroupCommand.RecordRpo _,
                     GroupCommand.RuleOutFork _,
+                    GroupCommand.RecordMirroredLosses _,
                     GroupCommand.RecordWriteAges _,
                     GroupCommand.TakeSnapshot _,
                     GroupCommand.StageChunk _,

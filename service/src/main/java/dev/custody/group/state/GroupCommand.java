@@ -22,6 +22,7 @@ import dev.custody.model.RpoHistory;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.Stored;
 import dev.custody.model.SuspensionReason;
+import dev.custody.storage.AddressRange;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -601,6 +602,10 @@ public sealed interface GroupCommand {
     /** The standby holds every write that its peer acknowledged before {@code timeMillis}. */
     @Stored("RecordCompleteness")
     record RecordCompleteness(@Stored("timeMillis") long timeMillis) implements GroupCommand {}
+
+    /** Replaces the ranges that this region's deltas have carried as lost. Needs feature level 2. */
+    @Stored("RecordMirroredLosses")
+    record RecordMirroredLosses(@Stored("ranges") List<AddressRange> ranges) implements GroupCommand {}
 
     /** A current answer of the peer has listed no snapshot of this region, whose oldest was {@code snapshotId}. */
     @Stored("RuleOutFork")

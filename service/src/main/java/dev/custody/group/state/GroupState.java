@@ -23,6 +23,7 @@ import dev.custody.model.RpoHistory;
 import dev.custody.model.Stored;
 import dev.custody.model.SuspensionReason;
 import dev.custody.storage.Layers;
+import dev.custody.storage.AddressRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -90,6 +91,10 @@ public final class GroupState {
 
     @Stored("ruledOutForkId")
     private @Nullable UUID ruledOutForkId;
+
+    /** The blocks that this region's deltas have carried as lost. Null before the first. */
+    @Stored("mirroredLosses")
+    private @Nullable List<AddressRange> mirroredLosses;
 
     @Stored("custody")
     private RegionCustody custody = RegionCustody.UNCREATED;
@@ -256,6 +261,10 @@ public final class GroupState {
                 && custody.peer() != null
                 && chain.listLayouts().stream()
                         .anyMatch(layout -> layout.spec().onIsolation() == GroupSpec.OnIsolation.HOLD);
+    }
+
+    public List<AddressRange> listMirroredLosses() {
+        return Objects.requireNonNullElse(mirroredLosses, List.of());
     }
 
     /** Returns the last logged time at which this standby was complete, or 0. */
@@ -834,6 +843,7 @@ public final class GroupState {
             case GroupCommand.RecordCompleteness(long timeMillis) -> completeUntilMillis = timeMillis;
             case GroupCommand.TrimHistory _ -> requests.trimEntries();
             case GroupCommand.RuleOutFork(UUID snapshotId) -> ruledOutForkId = snapshotId;
+            case GroupCommand.RecordMirroredLosses(List<AddressRange> ranges) -> mirroredLosses = ranges;
             case GroupCommand.RecordWriteAges _ -> {}
             case GroupCommand.ArmTakeover(boolean armed) -> takeoverArmed = armed;
             case GroupCommand.SetWitnessTerms(WitnessTerms terms) -> witnessTerms = terms;
