@@ -15,7 +15,7 @@
 | The standby alone shortens points after two applies in one delta; a shorter schedule after a removed one shortens its points | [Fixed](../bugs/standby-shortens-unlisted-keep.md) |
 | A delta's first apply extends a point, and its second removes that entry and lowers the point's former `keep` | Not reproduced. By reading, only the standby shortens that point, and the second dry run lists it |
 | `--files` omits changes beyond a shrunk file system, and warns after NTFS has grown | [Fixed](../bugs/resized-file-system-hides-changes.md) |
-| A stand-down cancels a purge that precedes another deletion | [Fixed](../bugs/stand-down-cancels-earlier-purge.md) for a resync. Open for a reseed: `PointRetentionTest.continuesAPurgeThatPrecedesAnotherDeletionAfterAReseed` |
+| A stand-down cancels a purge that precedes another deletion | [Fixed](../bugs/stand-down-cancels-earlier-purge.md) with a common snapshot. Open without one: `PointRetentionTest.continuesAPurgeThatPrecedesAnotherDeletionAfterAReseedWithoutCommonSnapshot` |
 | A deleted group's thinning is not reported | [Fixed](../bugs/deleted-group-is-thinned-silently.md) for the alert and `status`. Open for the console: `GroupRoutesTest.namesDeletedGroupWithThinnedPointsToTheConsole` |
 | A takeover does not name an incomplete disk that it removes | [Fixed](../bugs/takeover-hides-removed-disk.md) |
 | `PointSpace.estimateRecentBytes` counts up to 8 days | [Fixed](../bugs/long-period-counts-as-recent-writes.md) |

@@ -8,7 +8,7 @@ A model examined these. The fixes ran in unit and simulator tests only, not on r
 | An image replaces a block that its receiver cannot read | Fixed: [image-replaces-unread-block](../bugs/image-replaces-unread-block.md) |
 | An empty replica is rebuilt during read errors on both others, and then is their source or outlasts them in drains | Fixed: [move-deletes-unread-block](../bugs/move-deletes-unread-block.md), [restart-ends-wait-for-unread-block](../bugs/restart-ends-wait-for-unread-block.md) |
 | A loss that was recorded while the peers received images keeps their refusals | Fixed: [image-replaces-only-intact-block](../bugs/image-replaces-only-intact-block.md) |
-| A reseed hides a lost block that a restore in place left unchanged | Fixed: [reseed-hides-lost-block](../bugs/reseed-hides-lost-block.md). Open for a block that the restore changed: `DamagedSourceTest` |
+| A reseed hides a lost block that a restore in place left unchanged | Fixed: [reseed-hides-lost-block](../bugs/reseed-hides-lost-block.md), also for a block that the restore changed |
 | Two rolled-back followers outvote a damaged primary, and `status` names nothing | Fixed: [rolled-back-disks-outvote-damaged-copy](../bugs/rolled-back-disks-outvote-damaged-copy.md) |
 | A group whose log records are all unreadable at a start is never looked for again | Fixed: [gap-hides-new-group](../bugs/gap-hides-new-group.md) |
 | Both manifests are unreadable at a start on all replicas | Fixed: [unreadable-manifests-set-shard-aside](../bugs/unreadable-manifests-set-shard-aside.md) |

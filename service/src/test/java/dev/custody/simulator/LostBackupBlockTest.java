@@ -8,12 +8,12 @@ import static dev.custody.simulator.BackupFixture.findLabel;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.mirror.MirrorMessage;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;

@@ -10,6 +10,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.PointSchedule;
+import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.SpecEffect;
 import dev.custody.simulator.PointFixture.Point;
@@ -183,15 +184,26 @@ class PointRetentionTest {
 
     @Test
     void continuesAPurgeThatPrecedesAnotherDeletionAfterAResync() {
-        checkEarlierPurgeAfterStandDown(JobAction.RESYNC);
+        checkEarlierPurgeAfterStandDown(JobAction.RESYNC, () -> {});
+    }
+
+    @Test
+    void continuesAPurgeThatPrecedesAnotherDeletionAfterAReseed() {
+        checkEarlierPurgeAfterStandDown(JobAction.RESEED, () -> {});
     }
 
     @Test
     @ExpectedToFail(
-            value = "a reseed has no fork, and the survivor's layout describes only its last deletion",
+            value = "without a common snapshot, the survivor's layout describes only its last deletion",
             withExceptions = AssertionError.class)
-    void continuesAPurgeThatPrecedesAnotherDeletionAfterAReseed() {
-        checkEarlierPurgeAfterStandDown(JobAction.RESEED);
+    void continuesAPurgeThatPrecedesAnotherDeletionAfterAReseedWithoutCommonSnapshot() {
+        checkEarlierPurgeAfterStandDown(JobAction.RESEED, () -> {
+            pair.restartRegion(south, SimulatedNode::saveDisk);
+            pair.writeBytes(north, 4096);
+            pair.awaitMirrored();
+            pair.restartRegion(south, SimulatedNode::rollBackDisk);
+            pair.awaitStatus(north, status -> status.protection() == Protection.NO_COMMON_SNAPSHOT);
+        });
     }
 
     @Test
@@ -283,7 +295,7 @@ class PointRetentionTest {
                 .containsExactly(point.id());
     }
 
-    private void checkEarlierPurgeAfterStandDown(JobAction standDown) {
+    private void checkEarlierPurgeAfterStandDown(JobAction standDown, Runnable beforeTakeover) {
         fixture.applySchedules(LONG);
         GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
         Point purged = fixture.writePoint();
@@ -293,6 +305,7 @@ class PointRetentionTest {
             BackupFixture.applySpec(north, spec);
             pair.awaitMirrored();
         }
+        beforeTakeover.run();
         south.forceTakeover(GROUP_NAME);
 
         pair.runJob(north, standDown);

@@ -92,8 +92,8 @@ public final class TakeoverLoss {
 
     private long computeMaxWaitMillis() {
         GroupState state = context.getProposed();
-        long periodMillis =
-                requireNonNull(requireNonNull(state.getChain().getLayout()).spec().autoTakeoverMillis());
+        long periodMillis = requireNonNull(
+                requireNonNull(state.getChain().getLayout()).spec().autoTakeoverMillis());
         return MAX_PERIOD_COUNT * state.getTakeoverDamping().extendPeriod(periodMillis) + Leases.GRANTOR_MILLIS;
     }
 

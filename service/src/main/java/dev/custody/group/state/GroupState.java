@@ -22,8 +22,8 @@ import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.RpoHistory;
 import dev.custody.model.Stored;
 import dev.custody.model.SuspensionReason;
-import dev.custody.storage.Layers;
 import dev.custody.storage.AddressRange;
+import dev.custody.storage.Layers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -663,10 +663,16 @@ public final class GroupState {
         return suspension.holdsObjective(this);
     }
 
-    /** Returns null for a reseed, whose fork is empty. */
+    /** A reseed's fork is empty, so it uses the newest snapshot that both regions retain. Returns null without one. */
     private @Nullable Layout findStandDownForkLayout() {
         Demotion demotion = custody.demotion();
-        SnapshotChain.Retained fork = demotion == null ? null : chain.findBase(demotion.forkSnapshotId());
+        PeerRecord peer = custody.peer();
+        if (demotion == null) {
+            return null;
+        }
+        SnapshotChain.Retained fork = demotion.reseed() && peer != null
+                ? chain.findSnapshot(peer.findFork(chain.listSnapshotIds()))
+                : chain.findBase(demotion.forkSnapshotId());
         return fork == null ? null : fork.snapshot().layout();
     }
 
