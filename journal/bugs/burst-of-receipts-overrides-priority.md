@@ -7,12 +7,12 @@
 - **Cost.** None was measured. The window is unchanged below that queue, also on a link whose round trip is that long. No storm benchmark was repeated.
 - **Test.** `LinkCapacityTest.keepsWindowSmallAfterBurstOfLateReceipts`. `ResyncPriorityIT` is unchanged.
 
-A copy of the process test traced the sender, and paused the first resync's source for 0.7 s at the start of each measurement. The link has 1 MiB/s, and the load average was 100 to 180.
+A copy of the process test traced the sender, and paused the first resync's source for 0.7 s at the start of each measurement. The link has 1 MiB/s, and the load average was 90 to 180.
 
 | Four measurements each | Without the fix | With it |
 |---|---|---|
 | In flight after the pause | 4.9 to 7.1 MiB | About 2.5 MiB |
-| Received by the second resync, in KiB; about 1,050 are allowed | 768, 504, 656, 884 | 228, 160, 144, 152 |
+| Received by the second resync, in KiB; about 1,050 are allowed | 768, 504, 656, 884 | 152, 152, 144, 152 |
 
 So the pause reproduced the mechanism, but no failure of the assertion.
 
