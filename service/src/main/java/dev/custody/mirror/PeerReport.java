@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param isTakeoverPending whether the sender, a standby, has had no answer for half of its automatic takeover's period
  * @param lacksPoint whether the sender, a standby, does not store the newest recovery point from which its snapshot descends
  * @param clientHosts the IP addresses of the clients in {@code unguardedWriters}
- * @param staleClientHosts those of the clients under which the sender, unless it is a standby, has replaced the content
+ * @param staleClientHosts those of the clients under which the sender, unless it is a standby, has replaced the content, or which it has fenced
  * @param recentClientHosts those that have only just appeared, and which a split does not fence yet
  * @param diskWriters the sender's writers without an epoch, which a takeover inherits
  * @param abortedFailover the latest one; null unless the sender answers under a confirmed term

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -501,6 +502,29 @@ final class StaleClientsTest {
         assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"192.0.2.1, true, true", "192.0.2.1, false, false", "192.0.2.2, true, false"})
+    void exemptionEndsWhenALaterWriterOfTheHostSendsDisconnect(String laterHost, boolean writes, boolean isFenced) {
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").isAttached()).isTrue();
+        pair.restartRegion(north, _ -> {});
+        var later = new ClientConnection(north, 0, laterHost, "");
+        if (writes) {
+            assertThat(later.writeByte(0)).isNull();
+        }
+        later.sendDisconnect();
+        pair.restartRegion(north, _ -> {});
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        south.clearAttachments(GROUP_NAME);
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isNull();
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0))
+                .isEqualTo(isFenced ? DiskError.STALE_CLIENTS : null);
+    }
+
     @Test
     void writerWhoseNodeFailedBeforeTheHealReconnectsFromASharedHost() {
         pair.cutLink();
@@ -659,23 +683,66 @@ final class StaleClientsTest {
                 .isNull();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "the active region does not report its fenced clients",
-            withExceptions = AssertionError.class)
-    void clientThatThePeerHasFencedCannotFollowAFailback() {
-        attachMirroredClient().closeSocket();
-        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void clientThatThePeerHasFencedCannotFollowAFailback(boolean isReplaced, boolean isConnected) {
+        if (isReplaced) {
+            attachMirroredClient().closeSocket();
+            completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        } else {
+            pair.cutLink();
+            assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0))
+                    .isNull();
+            south.forceTakeover(GROUP_NAME);
+            pair.link.healPartitions();
+            pair.scheduler.runFor(Duration.ofSeconds(10));
+            completeJob(north, JobAction.RESYNC, JobTarget.NONE);
+            // The connection ends with its node, so its entry counts as open.
+            pair.restartRegion(north, _ -> {});
+        }
         assertThat(new ClientConnection(south, 1, "192.0.2.2", "@2").writeByte(0))
                 .isNull();
-        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+        var moved = new ClientConnection(south, 0, "192.0.2.1", "");
+        assertThat(moved.writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+        if (!isConnected) {
+            moved.closeSocket();
+        }
         pair.awaitMirrored(south, GROUP_NAME);
-        north.clearAttachments(GROUP_NAME);
+        north.runJob(GROUP_NAME, JobAction.CLEAR_ATTACHMENTS, true, JobTarget.NONE);
+        completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        var returned = new ClientConnection(north, 0, "192.0.2.1", "");
+        assertThat(returned.writeByte(0)).as("the write after the failback").isEqualTo(DiskError.STALE_CLIENTS);
+        assertThat(north.awaitStatus(GROUP_NAME).clientEntries().fenced()).contains("192.0.2.1");
+
+        moved.closeSocket();
+        returned.closeSocket();
+        completeJob(north, JobAction.CLEAR_ATTACHMENTS, JobTarget.NONE);
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rightfulClientFollowsAFailoverAndAFailback(boolean wasFenced) {
+        attachMirroredClient().closeSocket();
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        if (wasFenced) {
+            var successor = new ClientConnection(south, 1, "192.0.2.2", "@2");
+            assertThat(successor.writeByte(0)).isNull();
+            successor.sendDisconnect();
+            var fenced = new ClientConnection(south, 0, "192.0.2.1", "");
+            assertThat(fenced.writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+            pair.scheduler.runFor(Duration.ofSeconds(10));
+            fenced.closeSocket();
+            completeJob(south, JobAction.CLEAR_ATTACHMENTS, JobTarget.NONE);
+        }
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isNull();
+        pair.awaitMirrored(south, GROUP_NAME);
+        completeJob(north, JobAction.CLEAR_ATTACHMENTS, JobTarget.NONE);
         completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
 
-        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0))
-                .as("the write after the failback")
-                .isNotNull();
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
     }
 
     @Test

@@ -14,6 +14,7 @@ import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.model.FeatureLevels;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +122,7 @@ public record WriterRegistration(
     }
 
     public void detachWriter(GroupRequest.DetachWriter request, Consumer<GroupReply> respond) {
+        supersedePredecessors(request.connectionId());
         if (context.getProposed().getUnguardedWriters().containsWriter(request.connectionId())) {
             context.propose(new GroupCommand.RemoveUnguardedWriter(request.connectionId()));
         }
@@ -135,6 +137,17 @@ public record WriterRegistration(
                     abortedId, context.getLoop().getWallClockMillis()));
         }
         context.publish(() -> respond.accept(new GroupReply.Acknowledged()));
+    }
+
+    /** No earlier connection can write once this one has. A tool that only reads leaves the guest of its host a rightful writer. */
+    private void supersedePredecessors(long connectionId) {
+        GroupState state = context.getProposed();
+        if (state.getExternalClients().containsConnection(connectionId) && context.hasFeatureLevel(FeatureLevels.SECOND)) {
+            List<Long> predecessorIds = state.getUnguardedWriters().listPredecessorIds(connectionId);
+            if (!predecessorIds.isEmpty()) {
+                context.propose(new GroupCommand.RecordSupersededWriters(predecessorIds));
+            }
+        }
     }
 
     private static GroupReply.Attached refuseInstance(String message) {

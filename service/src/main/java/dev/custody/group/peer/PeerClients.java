@@ -160,7 +160,24 @@ final class PeerClients {
         GroupState state = context.getCommitted();
         return state.getCustody().current().isStandby()
                 ? List.of()
-                : state.getUnguardedWriters().listStaleClientHosts();
+                : mergeHosts(state.getUnguardedWriters().listStaleClientHosts(), listFencedClientHosts());
+    }
+
+    /** A fenced client's entry is not stale, and a failback must not admit it. A split has its own rule for every host. */
+    private List<String> listFencedClientHosts() {
+        GroupState state = context.getCommitted();
+        Layout layout = state.getChain().getLayout();
+        if (layout == null || state.getCustody().current().isStandby()) {
+            return List.of();
+        }
+        List<String> hosts = state.getExternalClients().listArrivedFencedHosts(layout, state.getUnguardedWriters());
+        return hosts.isEmpty() || state.getCustody().needsResync(state.getChain().listSnapshotIds())
+                ? List.of()
+                : hosts;
+    }
+
+    private static List<String> mergeHosts(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).distinct().sorted().toList();
     }
 
     private List<String> listClientHosts() {
@@ -168,11 +185,11 @@ final class PeerClients {
         UnguardedWriters writers = state.getUnguardedWriters();
         return writers.isEmpty()
                 ? List.of()
-                : writers.listClientHosts(
-                        state.getCustody().current().isStandby() ? Long.MIN_VALUE : computeMirroredUntilMillis());
+                : mergeHosts(writers.listClientHosts(
+                        state.getCustody().current().isStandby() ? Long.MIN_VALUE : computeMirroredUntilMillis()), listFencedClientHosts());
     }
 
-    /** A standby follows the peer's content, so only the peer's stale clients stay fenced there. */
+    /** A standby follows the peer's content, so only the peer's stale and fenced clients stay fenced there. It has no current client that could exempt a host. */
     private void recordPeerHosts(PeerReport report) {
         GroupState state = context.getProposed();
         PeerHosts known = state.getExternalClients().getPeerHosts();
@@ -187,13 +204,11 @@ final class PeerClients {
                                 || known.admitted().contains(host)))
                 || report.staleClientHosts().contains(host)
                 || (keepsFences && known.fenced().contains(host));
-        List<String> hosts = Stream.concat(
-                        report.clientHosts().stream(), known.fenced().stream().filter(listArrivedHosts()::contains))
-                .distinct()
-                .sorted()
-                .toList();
-        PeerHosts updated = known.applyReport(
-                hosts, hasOtherContent, state.getUnguardedWriters().listClientHosts(Long.MAX_VALUE));
+        List<String> hosts = mergeHosts(
+                report.clientHosts(), known.fenced().stream().filter(listArrivedHosts()::contains).toList());
+        PeerHosts updated = keepsFences
+                ? known.applyReport(hosts, hasOtherContent, state.getUnguardedWriters().listExemptHosts())
+                : new PeerHosts(hosts, hosts.stream().filter(hasOtherContent).toList(), List.of());
         if (!updated.equals(known)) {
             context.propose(new GroupCommand.RecordPeerHosts(updated));
         }

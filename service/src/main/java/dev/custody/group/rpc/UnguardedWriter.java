@@ -21,6 +21,11 @@ public record UnguardedWriter(
         return portIndex < 0 ? Stream.empty() : Stream.of(description.substring(0, portIndex));
     }
 
+    /** Returns {@code description} without the client's port, which leaves its IP address and its disk. */
+    public static String removePort(String description) {
+        return description.replaceFirst(":\\d+ ", " ");
+    }
+
     /** Returns the end of every description that names {@code diskName}. */
     public static String formatDiskSuffix(String diskName) {
         return " (disk %s)".formatted(diskName);

@@ -137,6 +137,18 @@ public final class ExternalClients {
                 .toList();
     }
 
+    /** Lists the hosts of the peer's clients that are fenced here, and have an entry in {@code entries}. {@link #listWriters} omits them. */
+    public List<String> listArrivedFencedHosts(Layout layout, UnguardedWriters entries) {
+        Stream<String> replacedHosts = replacedWriters.stream()
+                .filter(writer -> writer.connectionId() == PEER_CONNECTION_ID
+                        && writer.diskNumber() < layout.diskNames().size())
+                .flatMap(writer -> entries.listHostsOfDisk(layout.diskNames().get(writer.diskNumber())).stream()
+                        .filter(writer.toClient()::hasHost));
+        Stream<String> fencedHosts = streamFencedHosts()
+                .filter(host -> entries.listClientHosts(Long.MIN_VALUE).contains(host));
+        return Stream.concat(replacedHosts, fencedHosts).toList();
+    }
+
     private Stream<String> streamFencedHosts() {
         return Stream.concat(peerHosts.fenced().stream(), lostPeerHosts.stream())
                 .distinct();

@@ -105,6 +105,10 @@ public sealed interface GroupCommand {
             @Stored("connectionId") long connectionId,
             @Stored("timeMillis") long timeMillis) implements UnguardedWriterCommand {}
 
+    /** A later connection of those clients' host has written their disk, and sent DISC. From feature level 2 on. */
+    @Stored("RecordSupersededWriters")
+    record RecordSupersededWriters(@Stored("connectionIds") List<Long> connectionIds) implements UnguardedWriterCommand {}
+
     /** The peer has found that this region lost log entries, which may have listed clients. */
     @Stored("RecordLostWriters")
     record RecordLostWriters() implements UnguardedWriterCommand {}

@@ -17,7 +17,7 @@ public record PeerHosts(
         @Stored("admitted") List<String> admitted) {
     static final PeerHosts NONE = new PeerHosts(List.of(), List.of(), List.of());
 
-    /** Returns the state after a report of {@code hosts}. {@code ownHosts} are those of this region's clients that have not closed their connections. */
+    /** Returns the state after a report of {@code hosts}. {@code ownHosts} are those of this region's clients that may still be running. */
     public PeerHosts applyReport(List<String> hosts, Predicate<String> hasOtherContent, List<String> ownHosts) {
         Predicate<String> isAdmitted =
                 host -> admitted.contains(host) || (!fenced.contains(host) && ownHosts.contains(host));

@@ -79,6 +79,10 @@ public final class UnguardedWriters {
     @Stored("abortMillisByConnectionId")
     private @Nullable Map<Long, Long> abortMillisByConnectionId;
 
+    /** The entries that precede a connection of the same host which has written their disk and sent DISC. Null before the first. */
+    @Stored("supersededConnectionIds")
+    private @Nullable Set<Long> supersededConnectionIds;
+
     public @Nullable String findReportedPeerClients() {
         return reportedPeerClients;
     }
@@ -93,37 +97,63 @@ public final class UnguardedWriters {
      */
     public List<String> listNetworkClients(long mirroredUntilMillis) {
         return Stream.concat(
-                        streamNetworkClients(mirroredUntilMillis),
+                        streamNetworkConnectionIds(mirroredUntilMillis).map(this::getDescription),
                         isIncomplete ? Stream.of(DROPPED_WRITERS) : Stream.empty())
                 .toList();
     }
 
     /** Lists the IP addresses of {@link #listNetworkClients}, sorted. */
     public List<String> listClientHosts(long mirroredUntilMillis) {
-        return streamNetworkClients(mirroredUntilMillis)
-                .flatMap(UnguardedWriter::parseHost)
-                .distinct()
-                .sorted()
+        return listHosts(streamNetworkConnectionIds(mirroredUntilMillis));
+    }
+
+    /** Lists the hosts that a split does not fence, because a client of this region may be connected from there, or about to reconnect. */
+    public List<String> listExemptHosts() {
+        return listHosts(streamNetworkConnectionIds(Long.MAX_VALUE).filter(id -> !isSuperseded(id)));
+    }
+
+    List<String> listHostsOfDisk(String diskName) {
+        String suffix = UnguardedWriter.formatDiskSuffix(diskName);
+        return listHosts(streamNetworkConnectionIds(Long.MIN_VALUE)
+                .filter(id -> getDescription(id).endsWith(suffix)));
+    }
+
+    /** Lists the earlier entries with the host and the disk of {@code connectionId} that are not superseded yet. */
+    public List<Long> listPredecessorIds(long connectionId) {
+        if (!containsNetworkWriter(connectionId)) {
+            return List.of();
+        }
+        String hostAndDisk = UnguardedWriter.removePort(getDescription(connectionId));
+        return descriptions.keySet().stream()
+                .takeWhile(id -> id != connectionId)
+                .filter(id -> !isSuperseded(id)
+                        && UnguardedWriter.removePort(getDescription(id)).equals(hostAndDisk))
                 .toList();
+    }
+
+    private boolean isSuperseded(long connectionId) {
+        return supersededConnectionIds != null && supersededConnectionIds.contains(connectionId);
     }
 
     public List<String> listStaleClientHosts() {
-        return staleConnectionIds.stream()
-                .map(descriptions::get)
-                .filter(description -> !UnguardedWriter.isLocal(description))
+        return listHosts(staleConnectionIds.stream().filter(this::containsNetworkWriter));
+    }
+
+    private List<String> listHosts(Stream<Long> connectionIds) {
+        return connectionIds
+                .map(this::getDescription)
                 .flatMap(UnguardedWriter::parseHost)
                 .distinct()
                 .sorted()
                 .toList();
     }
 
-    private Stream<String> streamNetworkClients(long mirroredUntilMillis) {
+    private Stream<Long> streamNetworkConnectionIds(long mirroredUntilMillis) {
         Map<Long, Long> abortMillis = requireNonNullElse(abortMillisByConnectionId, Map.of());
         return descriptions.keySet().stream()
                 .filter(id -> staleConnectionIds.contains(id)
                         || abortMillis.getOrDefault(id, Long.MAX_VALUE) >= mirroredUntilMillis)
-                .map(descriptions::get)
-                .filter(description -> !UnguardedWriter.isLocal(description));
+                .filter(this::containsNetworkWriter);
     }
 
     void recordTakeover(@Nullable String peerClients) {
@@ -282,6 +312,12 @@ public final class UnguardedWriters {
                 abortMillis.keySet().retainAll(descriptions.keySet());
                 abortMillis.put(connectionId, timeMillis);
                 abortMillisByConnectionId = abortMillis;
+            }
+            case GroupCommand.RecordSupersededWriters(List<Long> connectionIds) -> {
+                Set<Long> supersededIds = new TreeSet<>(requireNonNullElse(supersededConnectionIds, Set.of()));
+                supersededIds.addAll(connectionIds);
+                supersededIds.retainAll(descriptions.keySet());
+                supersededConnectionIds = supersededIds;
             }
             case GroupCommand.RecordPeerClients(String description) -> {
                 reportedPeerClients = description;
