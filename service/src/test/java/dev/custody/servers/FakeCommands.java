@@ -30,6 +30,8 @@ public final class FakeCommands implements HostCommands {
     /** Those of the last probe or freeze. */
     public Map<String, String> lastParameters;
 
+    public Supplier<CompletableFuture<Boolean>> confirmLastHookStart;
+
     public final List<HookRun> hookRuns = new ArrayList<>();
 
     @Override
@@ -69,7 +71,9 @@ public final class FakeCommands implements HostCommands {
     }
 
     @Override
-    public CompletableFuture<Optional<String>> runHook(String hookName, Event event) {
+    public CompletableFuture<Optional<String>> runHook(
+            String hookName, Event event, Supplier<CompletableFuture<Boolean>> confirmStart) {
+        confirmLastHookStart = confirmStart;
         hookRuns.add(new HookRun(hookName, event));
         return hookResult.get();
     }

@@ -739,6 +739,38 @@ class OrderedRecoveryTest {
     }
 
     @Test
+    void startsAQueuedHookOnlyUnderTheLease() {
+        createTiers(1);
+        Map<String, SimulatedHost> hosts = hostsByRegion.get("south");
+        Map<String, CompletableFuture<Optional<String>>> queuedRuns = new HashMap<>();
+        hosts.forEach((nodeName, host) -> host.commands.hookResult = () -> {
+            queuedRuns.put(nodeName, new CompletableFuture<>());
+            return queuedRuns.get(nodeName);
+        });
+        runJob(pair.north, JobAction.FAILOVER, false, List.of(OTHER));
+        pair.scheduler.runUntil("the hook is queued", () -> !queuedRuns.isEmpty(), Duration.ofMinutes(1));
+        String primaryName = queuedRuns.keySet().iterator().next();
+        FakeCommands commands = hosts.get(primaryName).commands;
+
+        queuedRuns.remove(primaryName).cancel(false);
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(queuedRuns).as("the repetition of the cancelled run").containsOnlyKeys(primaryName);
+
+        var confirmationUnderLease = commands.confirmLastHookStart.get();
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        hosts.keySet().stream().filter(name -> !name.equals(primaryName)).forEach(name -> {
+            pair.south.region().getNetwork().blockRoute(primaryName, name);
+            pair.south.region().getNetwork().blockRoute(name, primaryName);
+        });
+        pair.scheduler.runFor(Duration.ofSeconds(3));
+        var confirmationInIsolation = commands.confirmLastHookStart.get();
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(confirmationUnderLease).isCompletedWithValue(true);
+        assertThat(confirmationInIsolation).isCompletedWithValue(false);
+    }
+
+    @Test
     void restoresADeletedGroupWithItsDependencies() {
         createTiers(1);
         String backupId = runJob(pair.north, JobAction.DELETE_GROUP, false, List.of(WEB))

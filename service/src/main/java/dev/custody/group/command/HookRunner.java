@@ -54,6 +54,7 @@ final class HookRunner {
                 || !context.getLog().holdsLease()) {
             return;
         }
+        runs.values().removeIf(CompletableFuture::isCancelled);
         for (String hookName : timeline.startup().pendingHooks()) {
             Backoff backoff = backoffs.get(hookName);
             if (!runs.containsKey(hookName)
@@ -77,7 +78,9 @@ final class HookRunner {
         boolean mayBeOverwritten =
                 inheritedHookNames.contains(hookName) && context.getLoop().getMonotonicMillis() < overlapEndMillis;
         var run = hooks.runHook(
-                hookName, new Hooks.Event(context.getGroupName(), epoch, timeline.requestId(), servers.mapHosts()));
+                hookName,
+                new Hooks.Event(context.getGroupName(), epoch, timeline.requestId(), servers.mapHosts()),
+                this::confirmLease);
         runs.put(hookName, run);
         run.thenAccept(failure -> context.getLoop().execute(() -> {
             RecoveryTimeline current = context.getProposed().findActiveTimeline();
@@ -94,6 +97,11 @@ final class HookRunner {
                 }
             }
         }));
+    }
+
+    /** A run can wait in its node's queue until another primary has published newer hosts. Call it on any thread. */
+    private CompletableFuture<Boolean> confirmLease() {
+        return CompletableFuture.supplyAsync(() -> context.getLog().holdsLease(), context.getLoop());
     }
 
     /** Only a primary's first failure is logged in the group. */

@@ -142,7 +142,8 @@ public record WriterRegistration(
     /** No earlier connection can write once this one has. A tool that only reads leaves the guest of its host a rightful writer. */
     private void supersedePredecessors(long connectionId) {
         GroupState state = context.getProposed();
-        if (state.getExternalClients().containsConnection(connectionId) && context.hasFeatureLevel(FeatureLevels.SECOND)) {
+        if (state.getExternalClients().containsConnection(connectionId)
+                && context.hasFeatureLevel(FeatureLevels.SECOND)) {
             List<Long> predecessorIds = state.getUnguardedWriters().listPredecessorIds(connectionId);
             if (!predecessorIds.isEmpty()) {
                 context.propose(new GroupCommand.RecordSupersededWriters(predecessorIds));

@@ -171,13 +171,17 @@ final class PeerClients {
             return List.of();
         }
         List<String> hosts = state.getExternalClients().listArrivedFencedHosts(layout, state.getUnguardedWriters());
-        return hosts.isEmpty() || state.getCustody().needsResync(state.getChain().listSnapshotIds())
+        return hosts.isEmpty()
+                        || state.getCustody().needsResync(state.getChain().listSnapshotIds())
                 ? List.of()
                 : hosts;
     }
 
     private static List<String> mergeHosts(List<String> first, List<String> second) {
-        return Stream.concat(first.stream(), second.stream()).distinct().sorted().toList();
+        return Stream.concat(first.stream(), second.stream())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private List<String> listClientHosts() {
@@ -185,8 +189,12 @@ final class PeerClients {
         UnguardedWriters writers = state.getUnguardedWriters();
         return writers.isEmpty()
                 ? List.of()
-                : mergeHosts(writers.listClientHosts(
-                        state.getCustody().current().isStandby() ? Long.MIN_VALUE : computeMirroredUntilMillis()), listFencedClientHosts());
+                : mergeHosts(
+                        writers.listClientHosts(
+                                state.getCustody().current().isStandby()
+                                        ? Long.MIN_VALUE
+                                        : computeMirroredUntilMillis()),
+                        listFencedClientHosts());
     }
 
     /** A standby follows the peer's content, so only the peer's stale and fenced clients stay fenced there. It has no current client that could exempt a host. */
@@ -205,9 +213,11 @@ final class PeerClients {
                 || report.staleClientHosts().contains(host)
                 || (keepsFences && known.fenced().contains(host));
         List<String> hosts = mergeHosts(
-                report.clientHosts(), known.fenced().stream().filter(listArrivedHosts()::contains).toList());
+                report.clientHosts(),
+                known.fenced().stream().filter(listArrivedHosts()::contains).toList());
         PeerHosts updated = keepsFences
-                ? known.applyReport(hosts, hasOtherContent, state.getUnguardedWriters().listExemptHosts())
+                ? known.applyReport(
+                        hosts, hasOtherContent, state.getUnguardedWriters().listExemptHosts())
                 : new PeerHosts(hosts, hosts.stream().filter(hasOtherContent).toList(), List.of());
         if (!updated.equals(known)) {
             context.propose(new GroupCommand.RecordPeerHosts(updated));

@@ -107,7 +107,8 @@ public sealed interface GroupCommand {
 
     /** A later connection of those clients' host has written their disk, and sent DISC. From feature level 2 on. */
     @Stored("RecordSupersededWriters")
-    record RecordSupersededWriters(@Stored("connectionIds") List<Long> connectionIds) implements UnguardedWriterCommand {}
+    record RecordSupersededWriters(@Stored("connectionIds") List<Long> connectionIds)
+            implements UnguardedWriterCommand {}
 
     /** The peer has found that this region lost log entries, which may have listed clients. */
     @Stored("RecordLostWriters")

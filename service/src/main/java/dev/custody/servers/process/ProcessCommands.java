@@ -82,7 +82,8 @@ public final class ProcessCommands implements HostCommands {
                         probe.timeout(),
                         new ProcessRecordStore(dataDirectory).getWorkingDirectory(instance),
                         () -> ServerEnvironment.createProbeVariables(instance, server, region),
-                        probePermits);
+                        probePermits,
+                        () -> CompletableFuture.completedFuture(true));
     }
 
     @Override
@@ -123,7 +124,8 @@ public final class ProcessCommands implements HostCommands {
     }
 
     @Override
-    public CompletableFuture<Optional<String>> runHook(String hookName, Event event) {
+    public CompletableFuture<Optional<String>> runHook(
+            String hookName, Event event, Supplier<CompletableFuture<Boolean>> confirmStart) {
         CommandDefinition hook = hooks.get().get(hookName);
         return hook == null
                 ? CompletableFuture.completedFuture(
@@ -133,7 +135,8 @@ public final class ProcessCommands implements HostCommands {
                         hook.timeout(),
                         dataDirectory,
                         () -> ServerEnvironment.createHookVariables(event, region),
-                        hookPermits);
+                        hookPermits,
+                        confirmStart);
     }
 
     /** A run that outlasts its primary could undo a later one. timeout(1) leads a new process group, and kills it even if this node is paused. */
@@ -150,11 +153,15 @@ public final class ProcessCommands implements HostCommands {
             Duration timeout,
             Path workingDirectory,
             Supplier<Map<String, String>> variables,
-            Semaphore permits) {
+            Semaphore permits,
+            Supplier<CompletableFuture<Boolean>> confirmStart) {
         var result = new CompletableFuture<Optional<String>>();
         Thread.startVirtualThread(() -> {
             permits.acquireUninterruptibly();
             try {
+                if (!result.isDone() && !awaitConfirmation(confirmStart.get(), result)) {
+                    result.cancel(false);
+                }
                 if (!result.isDone()) {
                     result.complete(runCommand(builder, timeout, workingDirectory, variables.get(), result));
                 }
@@ -165,6 +172,12 @@ public final class ProcessCommands implements HostCommands {
             }
         });
         return result;
+    }
+
+    /** A cancellation of {@code result} ends the wait, so that a caller that has stopped keeps no permit. */
+    private static boolean awaitConfirmation(CompletableFuture<Boolean> confirmation, CompletableFuture<?> result) {
+        result.whenComplete((_, _) -> confirmation.complete(false));
+        return confirmation.join();
     }
 
     /** The output goes to a file, because a daemon that the command leaves behind would keep a pipe open. */

@@ -92,7 +92,7 @@ class ProcessCommandsTest {
                     .formatted(arguments[1], ProcessHandle.current().pid());
             var hook = new CommandDefinition(List.of("sh", "-c", script), Duration.parse(arguments[2]));
             new ProcessCommands(Path.of(arguments[0]), "south", Map::of, () -> Map.of("dns", hook), Map::of)
-                    .runHook("dns", EVENT)
+                    .runHook("dns", EVENT, () -> CompletableFuture.completedFuture(true))
                     .join();
         }
     }
@@ -108,6 +108,18 @@ class ProcessCommandsTest {
         await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(directory.resolve("done")));
     }
 
+    @Test
+    void cancelsAHookWhoseStartIsNotConfirmed() {
+        var hook = new CommandDefinition(List.of("touch", "started"), Duration.ofMinutes(1));
+
+        var result = new ProcessCommands(directory, "south", Map::of, () -> Map.of("dns", hook), Map::of)
+                .runHook("dns", EVENT, () -> CompletableFuture.completedFuture(false));
+
+        await().atMost(Duration.ofMinutes(1)).until(result::isDone);
+        assertThat(result).isCancelled();
+        assertThat(directory.resolve("started")).doesNotExist();
+    }
+
     private long awaitPid() throws IOException {
         Path pidFile = directory.resolve("pid");
         await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(pidFile));
@@ -120,6 +132,6 @@ class ProcessCommandsTest {
 
     private CompletableFuture<Optional<String>> runHook(CommandDefinition hook) {
         return new ProcessCommands(directory, "south", Map::of, () -> Map.of("dns", hook), Map::of)
-                .runHook("dns", EVENT);
+                .runHook("dns", EVENT, () -> CompletableFuture.completedFuture(true));
     }
 }
