@@ -241,6 +241,11 @@ public final class BlockBatch {
                 .toArray();
     }
 
+    /** Requires that nothing shares this batch's bytes. */
+    public void setChecksum(int dataBlockIndex, int checksum) {
+        buffer.putInt(getChecksumOffset(dataBlockIndex), checksum);
+    }
+
     public int getChecksum(int dataBlockIndex) {
         return buffer.getInt(getChecksumOffset(dataBlockIndex));
     }

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepairTest extends GroupFixture {
     private static final ByteBuffer UNREADABLE = ByteBuffer.allocate(0);
@@ -666,6 +667,61 @@ class RepairTest extends GroupFixture {
         assertThrows(CorruptDataException.class, () -> readBlock("n1", 1));
         startNodes("n3");
         region.waitUntil("n3 has supplied the block", region.getNode("n1").findStateMachine(groupId)::verifyBlocks);
+    }
+
+    @Test
+    void imageWithDamagedChecksumReplacesNoIntactBlock() {
+        byte[] block = readBlock("n1", 1);
+        restartWithTwoOldDisks(FileKind.BASE_CHECKSUMS, Long.BYTES + 6);
+
+        assertTrue(Stream.of("n1", "n2", "n3").allMatch(name -> holdsBlock(name, 1, block)));
+        region.commitWrites(groupId, 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the old block looks like an earlier version with the same CRC32C",
+            withExceptions = AssertionError.class)
+    void imageWithDamagedSecondChecksumReplacesNoIntactBlock() {
+        byte[] block = readBlock("n1", 1);
+        restartWithTwoOldDisks(FileKind.BASE_CHECKSUMS, Long.BYTES + 2);
+
+        assertTrue(Stream.of("n1", "n2", "n3").anyMatch(name -> holdsBlock(name, 1, block)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "both followers keep their copies", withExceptions = AssertionError.class)
+    void groupServesWhileTwoOldDisksHoldItsLostBlock() {
+        restartWithTwoOldDisks(FileKind.BASE_DATA, Blocks.BLOCK_BYTES);
+
+        assertFalse(region.listPrimaries(groupId).isEmpty());
+    }
+
+    @Test
+    void groupServesOnceOneOfTwoOldDisksWithItsLostBlockIsWiped() {
+        byte[] block = readBlock("n1", 1);
+        restartWithTwoOldDisks(FileKind.BASE_DATA, Blocks.BLOCK_BYTES);
+
+        region.getNode("n2").replaceVolume(new InMemoryVolume());
+        startNodes("n2");
+
+        region.commitWrites(groupId, 1);
+        assertTrue(Stream.of("n1", "n2", "n3").anyMatch(name -> holdsBlock(name, 1, block)));
+    }
+
+    /** Rolls n2 and n3 back to before a write, and flips a bit of n1's file at {@code position}. */
+    private void restartWithTwoOldDisks(FileKind kind, long position) {
+        runForSeconds(30);
+        InMemoryVolume firstBackup = region.getNode("n2").getVolume().copy();
+        InMemoryVolume secondBackup = region.getNode("n3").getVolume().copy();
+        region.commitWrites(groupId, 1);
+        runForSeconds(30);
+        cutPower("n1", "n2", "n3");
+        region.getNode("n2").replaceVolume(firstBackup);
+        region.getNode("n3").replaceVolume(secondBackup);
+        region.getNode("n1").getVolume().flipBit(findFileName(region.getNode("n1"), kind), position);
+        startNodes("n1", "n2", "n3");
+        runForSeconds(120);
     }
 
     @Test

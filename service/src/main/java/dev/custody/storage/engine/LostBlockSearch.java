@@ -75,7 +75,13 @@ final class LostBlockSearch {
             ByteBuffer target = ByteBuffer.wrap(blocks.getBytes(), blocks.getDataOffset(blockIndex), BLOCK_BYTES)
                     .slice();
             LostBlock block = findLostBlock(blocks, blockIndex, addresses[blockIndex]);
-            if (block != null && searchLayers(block, blocks.getChecksum(blockIndex), target) == Outcome.UNDECIDED) {
+            if (block == null) {
+                continue;
+            }
+            int contentChecksum = BlockBatch.computeChecksum(blocks.getBytes(), blocks.getDataOffset(blockIndex));
+            if (isContentConfirmed(block, contentChecksum, target)) {
+                blocks.setChecksum(blockIndex, contentChecksum);
+            } else if (searchLayers(block, blocks.getChecksum(blockIndex), target) == Outcome.UNDECIDED) {
                 return Optional.empty();
             }
         }
@@ -90,6 +96,21 @@ final class LostBlockSearch {
                 .filter(block -> block.address() == address)
                 .findFirst()
                 .orElse(isIntact ? null : new LostBlock(address, BaseEntry.NO_SECOND_CHECKSUM, false));
+    }
+
+    /** Returns whether only the sender's CRC32C is damaged: its second checksum proves the version, and the replica has the same bytes. */
+    private boolean isContentConfirmed(LostBlock block, int contentChecksum, ByteBuffer content) {
+        if (block.secondChecksum() == BaseEntry.NO_SECOND_CHECKSUM
+                || !BaseEntry.matchesSecondChecksum(content, 0, block.secondChecksum())) {
+            return false;
+        }
+        try {
+            return layerWrites.stream()
+                    .map(sources -> readIntactBlock(sources, block.address(), contentChecksum))
+                    .anyMatch(stored -> stored != null && content.equals(ByteBuffer.wrap(stored)));
+        } catch (CorruptDataException _) {
+            return false;
+        }
     }
 
     private Outcome searchLayers(LostBlock block, int checksum, ByteBuffer target) {
