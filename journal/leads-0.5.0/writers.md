@@ -8,7 +8,7 @@
 | A guest without disks is renamed during its migration, and loses its memory | Refuted by reading: every rename stops the guest. It is killed without the ACPI button, and has no disk to flush to |
 | A paused primary's hook ends after the new primary's | Fixed: [paused-primary-hook-ends-last](../bugs/paused-primary-hook-ends-last.md) |
 | A libvirt template's floppy shares the boot index of the server's disk | Fixed: [floppy-shares-boot-index](../bugs/floppy-shares-boot-index.md) |
-| A write hold begins just before a migration's last phase | Fixed: [migration-outran-its-cancellation](../bugs/migration-outran-its-cancellation.md). A window in a primary's first 5 s is still suspected, and was not run |
+| A write hold begins just before a migration's last phase | Fixed: [migration-outran-its-cancellation](../bugs/migration-outran-its-cancellation.md). A window in a primary's first 5 s is still suspected: four simulator runs did not reproduce it |
 | A host's shutdown ignores an order through a group on another host | Fixed unless both chains leave the host, which is open (`ShutdownOrderTest`): [shutdown-ignores-indirect-dependency](../bugs/shutdown-ignores-indirect-dependency.md) |
 | A dependency is refused in a takeover, and its dependants wait for 5 minutes | Fixed: [refused-takeover-delays-dependants](../bugs/refused-takeover-delays-dependants.md) |
 | The same after a cancelled takeover | Refuted by reading: dependencies are dispatched first. A cancelled failover has that wait, as the manual says |
