@@ -9,3 +9,6 @@
 
 Both runs were stopped early, and `check verify` judged their histories. The guards were found by reading; the old patches were not run again with the checker.
 The simulator still catches its `stale-branch-adopted`, which leaves the retirement in place.
+
+A rerun of the planted bugs that `./test` chooses from found a third miss. None of the 150 seeds of `SimulationTest`'s scenario with failovers caught `takeover-joins-peer-failover`.
+The cause was not examined. The patch now names `RequestIdReuseTest`, which catches it.
