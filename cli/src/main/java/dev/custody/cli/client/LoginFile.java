@@ -78,6 +78,10 @@ public final class LoginFile implements RegionAccess.TokenSource {
 
     /** While the provider is down, the present token serves. Once that has expired, an unavailable node makes the command try the next. */
     private void renewTokens(Content stored, NodeEndpoint endpoint) throws IOException {
+        // A paused node would relay the refresh token later, after another node has used it.
+        if (endpoint.probeHealth() == NodeEndpoint.Health.DOWN) {
+            throw new IOException("%s does not answer".formatted(endpoint));
+        }
         String refreshToken = stored.refreshToken();
         try {
             LoginTokens tokens = endpoint.sendRequest(
