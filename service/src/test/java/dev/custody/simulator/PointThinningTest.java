@@ -98,13 +98,17 @@ class PointThinningTest {
         int passCount = (int) (2 * reserveBytes / DISK_BYTES);
         limitCapacity(north, 7 * reserveBytes);
 
+        List<Condition> conditions = new ArrayList<>();
         for (int day = 0; day < 3; day++) {
             overwriteDisk(passCount);
+            conditions.add(getCondition(north));
             fixture.skipTime(Duration.ofHours(25));
         }
         overwriteDisk(passCount);
 
-        assertThat(getCondition(north)).isEqualTo(Condition.THINNED);
+        assertThat(conditions).containsExactly(Condition.OK, Condition.OK, Condition.THINNED);
+        // The last day leaves 1.1 reserves available, so only a transient use of space can thin again.
+        assertThat(getCondition(north)).isIn(Condition.OK, Condition.THINNED);
         assertThat(fixture.listIds(north)).hasSizeGreaterThan(3);
     }
 
