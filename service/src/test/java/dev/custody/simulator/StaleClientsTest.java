@@ -710,7 +710,6 @@ final class StaleClientsTest {
         pair.awaitMirrored(south, GROUP_NAME);
         north.runJob(GROUP_NAME, JobAction.CLEAR_ATTACHMENTS, true, JobTarget.NONE);
         completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
-        pair.scheduler.runFor(Duration.ofSeconds(10));
 
         var returned = new ClientConnection(north, 0, "192.0.2.1", "");
         assertThat(returned.writeByte(0)).as("the write after the failback").isEqualTo(DiskError.STALE_CLIENTS);
@@ -720,6 +719,43 @@ final class StaleClientsTest {
         returned.closeSocket();
         completeJob(north, JobAction.CLEAR_ATTACHMENTS, JobTarget.NONE);
         assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a failover's result omits the fenced hosts", withExceptions = AssertionError.class)
+    void failbackNamesTheHostsThatStayFenced() {
+        attachMirroredClient().closeSocket();
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        new ClientConnection(south, 1, "192.0.2.2", "@2").writeByte(0);
+        var fenced = new ClientConnection(south, 0, "192.0.2.1", "");
+        fenced.writeByte(0);
+        fenced.closeSocket();
+        pair.awaitMirrored(south, GROUP_NAME);
+        north.runJob(GROUP_NAME, JobAction.CLEAR_ATTACHMENTS, true, JobTarget.NONE);
+
+        var result = south.runJob(GROUP_NAME, JobAction.FAILOVER, false, JobTarget.NONE);
+
+        assertThat(result.message()).contains("192.0.2.1");
+    }
+
+    @Test
+    void successorWithItsPredecessorsAddressFollowsAFailback() {
+        var first = new ClientConnection(north, 0, "192.0.2.1", "CN=first", "");
+        assertThat(first.writeByte(0)).isNull();
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        first.closeSocket();
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "CN=second", "").writeByte(0))
+                .isNull();
+        pair.awaitMirrored(south, GROUP_NAME);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        completeJob(north, JobAction.CLEAR_ATTACHMENTS, JobTarget.NONE);
+        completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
+
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "CN=second", "").writeByte(0))
+                .isNull();
     }
 
     @ParameterizedTest

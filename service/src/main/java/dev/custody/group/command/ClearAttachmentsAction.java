@@ -78,7 +78,7 @@ record ClearAttachmentsAction(
                 : context.getRules()
                         .refuse(
                                 RefusalReason.CLIENTS_ATTACHED,
-                                "clients that have cached other content of {group} are still connected in {peer}, from %s. Next: stop them and repeat this command, with --force if they cannot reach {local}"
+                                "clients that have cached other content of {group} are still connected in {peer}, from %s. Next: stop them and repeat this command, with --force if they cannot reach {local}. If they have stopped, first run: custody attachment clear {group} --region {peer}"
                                         .formatted(NameLists.abbreviateNames(hosts)));
     }
 

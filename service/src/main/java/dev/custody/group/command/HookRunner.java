@@ -101,7 +101,9 @@ final class HookRunner {
 
     /** A run can wait in its node's queue until another primary has published newer hosts. Call it on any thread. */
     private CompletableFuture<Boolean> confirmLease() {
-        return CompletableFuture.supplyAsync(() -> context.getLog().holdsLease(), context.getLoop());
+        var confirmation = new CompletableFuture<Boolean>();
+        context.getLoop().execute(() -> confirmation.complete(context.getLog().holdsLease()));
+        return confirmation;
     }
 
     /** Only a primary's first failure is logged in the group. */

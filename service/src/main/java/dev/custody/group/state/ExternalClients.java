@@ -142,7 +142,10 @@ public final class ExternalClients {
         Stream<String> replacedHosts = replacedWriters.stream()
                 .filter(writer -> writer.connectionId() == PEER_CONNECTION_ID
                         && writer.diskNumber() < layout.diskNames().size())
-                .flatMap(writer -> entries.listHostsOfDisk(layout.diskNames().get(writer.diskNumber())).stream()
+                .flatMap(writer -> entries
+                        .listHostsOfDisk(
+                                layout.diskNames().get(writer.diskNumber()), id -> isWriter(writer.diskNumber(), id))
+                        .stream()
                         .filter(writer.toClient()::hasHost));
         Stream<String> fencedHosts = streamFencedHosts()
                 .filter(host -> entries.listClientHosts(Long.MIN_VALUE).contains(host));

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,10 +113,10 @@ public final class UnguardedWriters {
         return listHosts(streamNetworkConnectionIds(Long.MAX_VALUE).filter(id -> !isSuperseded(id)));
     }
 
-    List<String> listHostsOfDisk(String diskName) {
+    List<String> listHostsOfDisk(String diskName, LongPredicate isOmitted) {
         String suffix = UnguardedWriter.formatDiskSuffix(diskName);
         return listHosts(streamNetworkConnectionIds(Long.MIN_VALUE)
-                .filter(id -> getDescription(id).endsWith(suffix)));
+                .filter(id -> !isOmitted.test(id) && getDescription(id).endsWith(suffix)));
     }
 
     /** Lists the earlier entries with the host and the disk of {@code connectionId} that are not superseded yet. */
