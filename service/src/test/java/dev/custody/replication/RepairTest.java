@@ -440,6 +440,24 @@ class RepairTest extends GroupFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "only a running member is recorded for a lost block", withExceptions = AssertionError.class)
+    void replacementOfStoppedNodeKeepsTheOnlyIntactCopyOfABlock() {
+        runForSeconds(30);
+        byte[] block = readBlock("n1", 1);
+        cutPower("n3");
+        region.commitWrites(groupId, 1);
+        Stream.of("n1", "n2").forEach(name -> flipStoredBlock(region.getNode(name), 1));
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
+        runForSeconds(120);
+
+        startNodes("n3");
+        runForSeconds(180);
+
+        assertTrue(region.getNode("n3").storesGroup(groupId)
+                || Stream.of("n1", "n2", "n4").anyMatch(name -> holdsBlock(name, 1, block)));
+    }
+
+    @Test
     void moveEndsOnceTheMembersWithAnUnreadableBlockAreStopped() {
         rebuildEmptyReplicaWithoutReadableSector();
         region.getCatalog().setReplicas(groupId, List.of("n3", "n4", "n5"));
@@ -599,6 +617,34 @@ class RepairTest extends GroupFixture {
 
         assertTrue(region.hasConverged(groupId));
         assertEquals(List.of(), getPrimaryLog().listDamagedNodes());
+    }
+
+    @Test
+    @ExpectedToFail(value = "the primary never asks a former replica", withExceptions = AssertionError.class)
+    void replicaThatAwaitsRequestedRebuildIsCopiedOnceTheReplacedNodeIsWiped() {
+        wipeReplacedSourceOfRequestedRebuild();
+
+        assertEquals(List.of(), getPrimaryLog().listDamagedNodes());
+    }
+
+    @Test
+    void replicaThatAwaitsRequestedRebuildIsCopiedOnceTheWipedNodeIsRemoved() {
+        wipeReplacedSourceOfRequestedRebuild();
+
+        cutPower("n3");
+        region.getCatalog().forgetNode("n3");
+        runForSeconds(60);
+
+        assertTrue(region.hasConverged(groupId));
+        assertEquals(List.of(), getPrimaryLog().listDamagedNodes());
+    }
+
+    private void wipeReplacedSourceOfRequestedRebuild() {
+        replaceSourceOfRequestedRebuild();
+        runForSeconds(60);
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+        startNodes("n3");
+        runForSeconds(120);
     }
 
     /** Marks n1 and n2 as {@code group rebuild} does, and replaces n3, which fails at that moment, with n4. */
