@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block that the standby lacks is damaged in the active region. */
 class DamagedSourceTest {
@@ -86,6 +87,43 @@ class DamagedSourceTest {
         assertThat(loseBlockAfterRestoreAndReseed(FILLER_BYTES)).isEqualTo(Protection.SOURCE_DAMAGED);
     }
 
+    @Test
+    @ExpectedToFail(value = "a range is never removed from mirroredLosses", withExceptions = AssertionError.class)
+    void namesDamageOfBlockThatWasRestoredAndLostTwiceInAReseed() {
+        JobTarget backup = createBackupAndOverwriteBlock();
+        BackupFixture.completeJob(pair.south, JobAction.DELETE_BACKUP, backup);
+        StoredBlocks.flipBlockEverywhere(pair.north.region().listNodes(), block);
+        BackupFixture.completeJob(pair.north, JobAction.RESTORE_IN_PLACE, backup);
+        pair.awaitMirrored();
+        pair.awaitWrite(pair.startWrite(pair.north, FILLER_BYTES, block));
+
+        assertThat(loseBlockAfterRestoreAndReseed(FILLER_BYTES)).isEqualTo(Protection.SOURCE_DAMAGED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a restore that sends no data records no lost block", withExceptions = AssertionError.class)
+    void reseedsRestoredBlockThatWasLostInBothRegions() {
+        JobTarget backup = createBackupAndOverwriteBlock();
+        StoredBlocks.flipBlockEverywhere(pair.north.region().listNodes(), block);
+        StoredBlocks.flipBlockEverywhere(pair.south.region().listNodes(), block);
+        BackupFixture.completeJob(pair.north, JobAction.RESTORE_IN_PLACE, backup);
+        pair.awaitMirrored();
+
+        assertThat(reseedAndGetProtection()).isEqualTo(Protection.PROTECTED);
+    }
+
+    /** Returns a backup that both regions store, and that has the only copy of {@code block}. */
+    private JobTarget createBackupAndOverwriteBlock() {
+        pair.link.healPartitions();
+        pair.awaitMirrored();
+        String backupId = BackupFixture.completeJob(pair.north, JobAction.CREATE_BACKUP, JobTarget.NONE)
+                .backupId();
+        pair.awaitWrite(pair.startWrite(pair.north, FILLER_BYTES, new byte[BLOCK_BYTES]));
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofMinutes(2));
+        return JobTarget.selectBackup(backupId);
+    }
+
     /** The restore undoes a write at {@code overwrittenOffset}. */
     private Protection loseBlockAfterRestoreAndReseed(int overwrittenOffset) {
         pair.link.healPartitions();
@@ -97,7 +135,10 @@ class DamagedSourceTest {
         pair.awaitMirrored();
         pair.scheduler.runFor(Duration.ofMinutes(2));
         StoredBlocks.flipBlockEverywhere(pair.north.region().listNodes(), block);
+        return reseedAndGetProtection();
+    }
 
+    private Protection reseedAndGetProtection() {
         pair.south.operator().submitJob(JobAction.RESEED, false, pair.south.awaitStatus(GROUP_NAME));
         pair.scheduler.runFor(Duration.ofMinutes(1));
         return pair.north.awaitStatus(GROUP_NAME).protection();
