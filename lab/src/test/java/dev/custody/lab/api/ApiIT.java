@@ -159,11 +159,11 @@ class ApiIT {
         cluster.runCustody("local", "node", "start", controller).assertSuccess();
 
         JobView job = awaitJob(north, "resync");
-        awaitGroups(north, status -> status.peer().reachable());
+        List<GroupView> groups = awaitGroups(north, status -> status.peer().reachable());
         assertThat(listGroupsWith(job, Outcome.INTERRUPTED)).isNotEmpty();
         assertThat(listGroupsWith(job, Outcome.DONE)).containsAnyElementsOf(listGroupsWith(atKill, Outcome.QUEUED));
         Set<String> doneGroups = listGroupsWith(job, Outcome.DONE);
-        assertThat(listGroups(north)).hasSize(groupCount).allSatisfy(group -> {
+        assertThat(groups).hasSize(groupCount).allSatisfy(group -> {
             boolean done = doneGroups.contains(group.name());
             assertThat(group.status().state()).isEqualTo(done ? CustodyState.STANDBY : CustodyState.ACTIVE);
             assertThat(group.status().splitBrainRisk()).isEqualTo(!done);
@@ -232,9 +232,9 @@ class ApiIT {
                 .until(() -> region.pollJob(requestId, Duration.ofSeconds(1)), JobView::finished);
     }
 
-    private static void awaitGroups(ApiClient region, Predicate<GroupView.Status> condition) {
-        await().atMost(TIMEOUT)
-                .until(() -> listGroups(region).stream()
+    private static List<GroupView> awaitGroups(ApiClient region, Predicate<GroupView.Status> condition) {
+        return await().atMost(TIMEOUT)
+                .until(() -> listGroups(region), groups -> groups.stream()
                         .allMatch(group -> group.status() != null && condition.test(group.status())));
     }
 
