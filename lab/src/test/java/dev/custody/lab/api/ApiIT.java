@@ -234,8 +234,10 @@ class ApiIT {
 
     private static List<GroupView> awaitGroups(ApiClient region, Predicate<GroupView.Status> condition) {
         return await().atMost(TIMEOUT)
-                .until(() -> listGroups(region), groups -> groups.stream()
-                        .allMatch(group -> group.status() != null && condition.test(group.status())));
+                .until(
+                        () -> listGroups(region),
+                        groups -> groups.stream()
+                                .allMatch(group -> group.status() != null && condition.test(group.status())));
     }
 
     private static List<GroupView> listGroups(ApiClient region) {
