@@ -108,7 +108,35 @@ A further model found the later changes to the witness's tests as strict, given 
 
 ### The history checker's planted bugs
 
-Ten of the 50 were run, once each, at a load average of 50 to 180. Eight were caught. `stale-branch-adopted` and `restore-ignores-attached-clients` were missed, and the cause was not examined.
+Ten of the 50 were run, once each, at a load average of 50 to 180. Eight were caught. `stale-branch-adopted` and `restore-ignores-attached-clients` were missed, because [a second guard masked each](bugs/checker-missed-two-planted-bugs.md).
+
+## Tests of e01f220c, and of the last fixes
+
+Three new testers found seven bugs, all from directed cases. One was a loss that needs three faults.
+
+| Load | Size | Result |
+|---|---|---|
+| Five checked histories, one with a witness | 24 minutes under faults, 110,474 writes | No lost write or wrong read. Two rules of the checker were wrong, and were corrected. Four second copies were late on nearly full volumes, probably because readers without `DISC` kept expired points |
+| A rolling upgrade from 0.4.0 with TLS and a witness, and one that loses north midway | About 21,000 writes | No lost write |
+| Bulk commands under faults; racks and drains onto full volumes | 16 rounds; 32,058 writes | No violation |
+| Hung disks, thinning on volumes that filled, old ZooKeeper media, and managed servers under faults | 21 commands; 26 stepped hours; 4 rollbacks; 101 instances | No lost write. One group ended without an active region, probably after a `superseded` takeover that the script did not repeat |
+
+Three attackers of the next fixes found four regressions, none of which loses data. [One](bugs/successor-counts-as-fenced.md) is fixed.
+Three stay open with a way out, because each old bug was worse: [a failback's silent fence](bugs/failback-fences-host-silently.md), [a stalled reseed](bugs/reseed-stalls-at-restored-lost-block.md) and [a stalled repair](bugs/wiped-former-replica-blocks-repair.md).
+Only read: the fixes of a flipped CRC32C, of the two bad sectors and of the idle time.
+
+### Tests that failed now and then
+
+| Test | Cause |
+|---|---|
+| `LargeDiskIT` | The product: [a logged command ended a node's idle time](bugs/command-ends-idle-time.md). Sampling each node's reads showed it in one run |
+| `BulkBackupsIT` | The product: a copy arrived between the reads of a deletion's preview |
+| `ResyncPriorityIT` | The product, probably: a burst of receipts tripled the link's window. A pause reproduced that, but not the failed assertion |
+| `ApiIT.nextControllerContinuesWithQueuedGroups` | The test: at a load average of 140, two nodes reconnected between the listing that it awaited and the one that it checked. It now checks the first |
+| `ResyncReportsIT` on 2 cores | Not found |
+
+A tester found that the new cases of `clientThatThePeerHasFencedCannotFollowAFailback` waited 10 s before their write. That wait is removed.
+Of the 156 planted bugs that `./test` chooses from, 155 were caught on e01f220c, most in one JVM and without an unpatched control. The other now names a directed test.
 
 ## The cost of the fixes
 
@@ -121,7 +149,24 @@ Ten of the 50 were run, once each, at a load average of 50 to 180. Eight were ca
 | `random_read` | 304,431, 315,872, 324,397 | 276,004, 322,674, 310,951 |
 | `forwarded_random_read` | 147,094, 146,405, 168,894 | 114,862, 148,774, 135,203 |
 
-All ranges overlap, and the runs are too short to show a cost below about 10% for reads, or a factor of two for writes. Forwarded reads may be 8% slower. A resync was not measured.
+All ranges overlap, and the runs are too short to show a cost below about 10% for reads, or a factor of two for writes. Forwarded reads may be 8% slower.
+
+[The manual](../docs/reference/performance.md#050-against-040) has the final code (c0e3bd11), on a machine that ran nothing else. The same commands had run on 8179679e, before the last fixes of storage, fences and the link's window:
+
+| Figure | 0.4.0 | 8179679e |
+|---|---|---|
+| The storm's stand-down, s | 2.4, 12.3, 10.8 | 2.0, 2.1, 10.9 |
+| Its mean group, s | 2.2, 11.5, 8.7 | 2.0, 2.6, 9.2 |
+| Its last group, s | 3.6, 12.7, 11.6 | 3.2, 7.5, 11.7 |
+| Depth-1 write, p50 ms | 0.87, 0.77, 1.09 | 1.01, 0.97, 0.85 |
+| 4 KiB random writes, thousands a second | 80, 75, 60 | 56, 61, 70 |
+| 1 MiB sequential writes, MB/s | 503, 488, 434 | 562, 466, 441 |
+| Cached 4 KiB reads, thousands a second | 438, 423, 398 | 360, 385, 419 |
+| The same through another node | 214, 199, 184 | 149, 156, 179 |
+
+Forwarded reads were slower in all six pairs, by 3 to 30%. The cause was not examined.
+The stand-down of about 11 s, which had been seen once, is frequent on an idle machine. Three runs on a busy one (fb3c4bde), which kept their logs, stood down in 2.1 to 3.9 s.
+The final code had the stall in all three runs, so the change of the link's window may make it likelier. That was not measured by itself.
 
 ## Leads
 
@@ -133,4 +178,11 @@ All ranges overlap, and the runs are too short to show a cost below about 10% fo
 - A repeated `hold` may undo a later `unhold --region`.
 - Two manual points had no second copy for 2 minutes on nearly full volumes, while their condition was `ok` (seen once).
 - A replica that refuses an image is told to overwrite the block, which cannot help while a point retains it.
-- Not tried at all: racks, drains onto full volumes, bulk copies under faults, an upgrade with TLS or of the witness, and the console's fixes in a browser.
+- A bad sector in `identity.json` may block a node's start. A discard for space may delete an out-of-sync replica's only intact block. A member with a hung disk may count in `3/3`.
+- A drain or a move between racks may fill its target, and move the replica again (seen once).
+- With `unreadNodes` set and a lasting lost block, the primary may read the whole group again and again. A named replica that is the only survivor may send no image to an outdated holder.
+- `group recover --lost` says "loses nothing" when only copies that `group rebuild` has named remain (seen once).
+- The bound on the witness's silence also applies to `hold` groups, which may then need an operator needlessly.
+- A round trip of 1.4 s limits the link to about 0.2 MB/s (seen once, before and after the window's fix). A duplicated browser tab may use a refresh token twice.
+- Managed servers paused for up to 24.5 s in a rolling upgrade (seen once).
+- Not tried at all: a target's failure during a drain onto full volumes, a takeover during the copy of a `from:` disk, and read errors together with full volumes.
