@@ -121,7 +121,7 @@ Three new testers found seven bugs, all from directed cases. One was a loss that
 | Bulk commands under faults; racks and drains onto full volumes | 16 rounds; 32,058 writes | No violation |
 | Hung disks, thinning on volumes that filled, old ZooKeeper media, and managed servers under faults | 21 commands; 26 stepped hours; 4 rollbacks; 101 instances | No lost write. One group ended without an active region, probably after a `superseded` takeover that the script did not repeat |
 
-Three attackers of the next fixes found four regressions, none of which loses data. [One](bugs/successor-counts-as-fenced.md) is fixed.
+Three attackers of the next fixes found four regressions, none of which loses data. [One](bugs/successor-counts-as-fenced.md) is partly fixed.
 Three stay open with a way out, because each old bug was worse: [a failback's silent fence](bugs/failback-fences-host-silently.md), [a stalled reseed](bugs/reseed-stalls-at-restored-lost-block.md) and [a stalled repair](bugs/wiped-former-replica-blocks-repair.md).
 Only read: the fixes of a flipped CRC32C, of the two bad sectors and of the idle time.
 
@@ -135,8 +135,36 @@ Only read: the fixes of a flipped CRC32C, of the two bad sectors and of the idle
 | `ApiIT.nextControllerContinuesWithQueuedGroups` | The test: at a load average of 140, two nodes reconnected between the listing that it awaited and the one that it checked. It now checks the first |
 | `ResyncReportsIT` on 2 cores | Not found |
 
-A tester found that the new cases of `clientThatThePeerHasFencedCannotFollowAFailback` waited 10 s before their write. That wait is removed.
+A tester found that the new cases of `clientThatThePeerHasFencedCannotFollowAFailback` waited 10 s before their write. They now write both at once and after that wait.
+A further tester found the changes to `ApiIT` and `PointThinningTest` as strict, and the old assertions wrong.
 Of the 156 planted bugs that `./test` chooses from, 155 were caught on e01f220c, most in one JVM and without an unpatched control. The other now names a directed test.
+
+## The repeated check (c0e3bd11)
+
+That commit has the last change to the service. Each load ran once, at a load average of about 100.
+
+| Load | Size | Result |
+|---|---|---|
+| Four histories, by a tester who wrote no fix | 31.9 minutes, 277 faults, 162 cuts, 171,706 writes, 302 takeovers, 120 resyncs | No lost write or wrong read. The checker detected its 39 planted violations. One violation of the RPO rule, below |
+| The brief's flapping link and crashed resync, with recovery points | 600 and 3,001 groups | No violation. The copy of the script writes with `@EPOCH` and sends `DISC` |
+| A rolling upgrade from 0.4.0 under load, with TLS and a witness | 3 + 3 nodes | No lost write |
+| The demo on 2 cores, from a fresh clone | 3,428 orders, 142 s with the build | None missing |
+
+The violation was a lag of 25.1 s at an RPO of 5 s, during a cut, without a sampled status that showed the suspension. No status of that region was sampled during the late acknowledgements, and another group on its primary's node already reported `cut`.
+Three directed trials reported `cut`. So it is probably a gap in the samples, which is not proved.
+
+Of the 308 reproduction scripts, 291 held unchanged in their first run:
+
+| Others | Result |
+|---|---|
+| `region_recover_skips_added_node` | Fails. It is a known issue |
+| `planned_stop_needs_every_machine` | Fails. It is superseded |
+| `retried_hook_leaves_wrong_host`, `stopping_server_counts_as_frozen` | Their set-up failed with `unknown_driver`, 3 s after a reload of the configuration. Both held in a second run |
+| The nine with copies above, and both `*_thins_clean_point` | Their set-up fails, and their copies hold. A copy of the last two no longer proves that thinning ran. A first copy of one, which asked for the condition a second time and as JSON, failed in its set-up |
+| `orphaned_run_corrupts_repeated_result` | Its set-up meets the split's fence. A copy that first runs `attachment clear` holds |
+| `renumbered_disk_hides_divergence` | Its set-up restores in north after south's takeover, which is now refused. A copy that first takes over in north, as the refusal says, holds |
+
+No second model has reviewed the last two copies, whose final checks are unchanged.
 
 ## The cost of the fixes
 

@@ -7,6 +7,6 @@
 - **Fix.** The long idle time counts only records that store blocks (`WriteActivity.hasNoWriteSince`). A command still ends unpaced work for 1 s.
 - **Cost.** The first command after a minute without writes can wait behind a step of 4 MiB, as it could on a node that logs nothing.
 - **Wrong guess.** That the host's disk was too slow for the folds. The test's limits are unchanged.
-- **Changed test.** `PointThinningTest.freesSpaceForWritesThatExceedTheVolume` then failed. It required thinning on its fourth day, which leaves 1.1 reserves available and so needs none: only a transient use of space had caused it, and an added status query made it pass again.
+- **Changed test.** `PointThinningTest.freesSpaceForWritesThatExceedTheVolume` then failed. It required thinning on its fourth day, which leaves about one reserve available and so needs none: only a transient use of space had caused it, and an added status query made it pass again.
   With the same workload, it now requires no thinning on the first two days, and thinning on the third, which needs it.
 - **Test.** `LogReclaimTest.reclaimsIdleLogAlthoughCommandsAreLogged`.

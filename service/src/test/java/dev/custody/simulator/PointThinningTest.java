@@ -107,7 +107,7 @@ class PointThinningTest {
         overwriteDisk(passCount);
 
         assertThat(conditions).containsExactly(Condition.OK, Condition.OK, Condition.THINNED);
-        // The last day leaves 1.1 reserves available, so only a transient use of space can thin again.
+        // The last day leaves about one reserve available, so only a transient use of space can thin again.
         assertThat(getCondition(north)).isIn(Condition.OK, Condition.THINNED);
         assertThat(fixture.listIds(north)).hasSizeGreaterThan(3);
     }

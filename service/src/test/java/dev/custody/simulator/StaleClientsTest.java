@@ -713,10 +713,14 @@ final class StaleClientsTest {
 
         var returned = new ClientConnection(north, 0, "192.0.2.1", "");
         assertThat(returned.writeByte(0)).as("the write after the failback").isEqualTo(DiskError.STALE_CLIENTS);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        var later = new ClientConnection(north, 0, "192.0.2.1", "");
+        assertThat(later.writeByte(0)).as("a write 10 s later").isEqualTo(DiskError.STALE_CLIENTS);
         assertThat(north.awaitStatus(GROUP_NAME).clientEntries().fenced()).contains("192.0.2.1");
 
         moved.closeSocket();
         returned.closeSocket();
+        later.closeSocket();
         completeJob(north, JobAction.CLEAR_ATTACHMENTS, JobTarget.NONE);
         assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
     }
@@ -740,12 +744,27 @@ final class StaleClientsTest {
 
     @Test
     void successorWithItsPredecessorsAddressFollowsAFailback() {
+        checkFailbackOfSuccessor(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the successor's earlier entry counts as fenced", withExceptions = AssertionError.class)
+    void reconnectedSuccessorWithItsPredecessorsAddressFollowsAFailback() {
+        checkFailbackOfSuccessor(true);
+    }
+
+    private void checkFailbackOfSuccessor(boolean reconnects) {
         var first = new ClientConnection(north, 0, "192.0.2.1", "CN=first", "");
         assertThat(first.writeByte(0)).isNull();
         pair.awaitMirrored();
         pair.scheduler.runFor(Duration.ofSeconds(1));
         first.closeSocket();
         completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        if (reconnects) {
+            var earlier = new ClientConnection(south, 0, "192.0.2.1", "CN=second", "");
+            earlier.writeByte(0);
+            earlier.closeSocket();
+        }
         assertThat(new ClientConnection(south, 0, "192.0.2.1", "CN=second", "").writeByte(0))
                 .isNull();
         pair.awaitMirrored(south, GROUP_NAME);
