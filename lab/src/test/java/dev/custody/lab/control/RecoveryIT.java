@@ -29,6 +29,9 @@ class RecoveryIT {
 
     @Test
     void regionRestartsWithoutLostNodeOnlyOnOperatorsOrder() throws IOException {
+        // A kill during the mirror's commands can leave an entry that only north-1 has, which makes that a kept copy.
+        cluster.runCustody("group", "wait", "--all", "--for=mirrored", "--timeout=3m")
+                .assertSuccess();
         recoverRegion("--yes").assertExitCode(ExitCode.REFUSED);
         assertThat(recoverGroups("--lost=north-1", "--dry-run").assertSuccess().stdout())
                 .contains("g0", "g5", "loses nothing");
