@@ -303,7 +303,12 @@ public final class GroupRecovery {
     }
 
     private Plan planRemoval(List<CopyReport> copies, List<String> members, List<String> intactMembers) {
-        String message = "group %s continues from %s, and loses nothing unless all those disks were rolled back";
+        boolean areAllDamaged = copies.stream()
+                .filter(copy -> intactMembers.contains(copy.node().name()))
+                .allMatch(copy -> copy.log().damaged());
+        String message = areAllDamaged
+                ? "group %1$s continues from %2$s, whose copies are damaged or await a rebuild, so %3$s may hold the only intact copy of some blocks. It loses no write unless all those disks were rolled back"
+                : "group %1$s continues from %2$s, and loses nothing unless all those disks were rolled back";
         if (!recovery.awaitsAllNodes()) {
             List<NodeId> survivors = placement.inSync().stream()
                     .filter(member -> members.contains(member.name()))
@@ -314,7 +319,9 @@ public final class GroupRecovery {
                     hasRunningMember ? placement : placement.withRecovery(recovery.withPhase(Phase.GROUP_RECOVERED)),
                     survivors);
             return new Plan.Accepted(
-                    proposal, false, message.formatted(placement.groupName(), intactMembers) + describeKeptCopies());
+                    proposal,
+                    false,
+                    message.formatted(placement.groupName(), intactMembers, lostNodes) + describeKeptCopies());
         }
         CopyReport newest = findNewestCopy(copies);
         String newestName = newest.node().name();
@@ -327,7 +334,7 @@ public final class GroupRecovery {
         return new Plan.Accepted(
                 proposal,
                 false,
-                (message + ", or it had moved to %s in a change that the region recovery lost")
+                (message + ", or it had moved to %3$s in a change that the region recovery lost")
                                 .formatted(placement.groupName(), appendName(intactMembers, newestName), lostNodes)
                         + describeKeptCopies());
     }

@@ -6,6 +6,7 @@ import dev.custody.model.Placement;
 import dev.custody.model.RecoveryState.Phase;
 import dev.custody.replication.GroupRecovery.Plan;
 import dev.custody.simulation.InMemoryVolume;
+import dev.custody.storage.RebuildRequestException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -451,6 +452,26 @@ class RecoveryTest extends GroupFixture {
                 .isInstanceOfSatisfying(
                         Plan.Refused.class,
                         plan -> assertThat(plan.message()).contains("n1 holds the only in-sync copy"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n1, false", "n1 n2, true"})
+    void saysWhenEveryRemainingCopyAwaitsARebuild(String markedNames, boolean areAllMarked) {
+        runForSeconds(30);
+        cutPower("n3");
+        for (String name : markedNames.split(" ", -1)) {
+            region.getNode(name).getStore().openGroup(groupId).requestRebuild(new RebuildRequestException(1));
+        }
+        runForSeconds(1);
+        cutPower("n1", "n2");
+        startNodes("n1", "n2");
+
+        var plan = (Plan.Accepted) region.planRecovery(groupId, Set.of("n3"), false);
+
+        assertThat(plan.message().contains("loses nothing")).as(plan.message()).isEqualTo(!areAllMarked);
+        assertThat(plan.message().contains("[n3] may hold the only intact copy"))
+                .as(plan.message())
+                .isEqualTo(areAllMarked);
     }
 
     /** Returns the catalog from before n4 and n5 replaced n1 and n2, which have stopped and lack five writes. */
