@@ -130,6 +130,24 @@ public record Placement(
                         .toList());
     }
 
+    public Placement omitFormerReplicas(List<String> nodeNames) {
+        return new Placement(
+                groupId,
+                groupName,
+                version,
+                homeNode,
+                replicas,
+                term,
+                failoverTerm,
+                primary,
+                inSync,
+                recoveryTerm,
+                recovery,
+                formerReplicas.stream()
+                        .filter(name -> !nodeNames.contains(name))
+                        .toList());
+    }
+
     /** Lists the nodes that store a copy of the group, or are to receive one. */
     public List<String> listHolders() {
         return Stream.of(

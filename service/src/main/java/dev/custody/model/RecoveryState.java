@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param gaps the positions that the history provably lacks or no longer records. The latest log comparison is the last
  * @param keptTerms the term of each node whose copy is kept, because it may be the only holder of committed entries
  * @param abandonedTerms for each node, the term below which an operator has given up its entries
- * @param unreadNodes the former replicas that could not read a lost block, and may have its only intact copy. It is null if there
- *     is none, and below feature level 2
+ * @param unreadNodes the former replicas that were absent or could not read a lost block, and may have its only intact copy. It
+ *     is null if there is none, and below feature level 2
  */
 public record RecoveryState(
         @Stored("generation") long generation,

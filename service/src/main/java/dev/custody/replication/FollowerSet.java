@@ -44,6 +44,7 @@ final class FollowerSet {
     private final PayloadDistributor payloads;
     private final SecondCopySpace secondCopySpace;
     private final UnreadCopies unreadCopies;
+    private final FormerReplicaSurvey formerReplicaSurvey;
     private List<NodeId> requiredMembers = List.of();
     private List<String> requestedSuccessorNames = List.of();
     private int observedVersion = -1;
@@ -60,6 +61,7 @@ final class FollowerSet {
         payloads = new PayloadDistributor(context, primary, followers.values());
         secondCopySpace = new SecondCopySpace(context, replica, primary, followers.values());
         unreadCopies = new UnreadCopies(context, replica, followers.values());
+        formerReplicaSurvey = new FormerReplicaSurvey(context);
     }
 
     boolean isRequired(NodeId node) {
@@ -305,6 +307,7 @@ final class FollowerSet {
         followers.values().forEach(FollowerProgress::close);
         secondCopySpace.close();
         unreadCopies.close();
+        formerReplicaSurvey.close();
     }
 
     /** Returns the space on the fullest replica that commits wait for, this one included. */
@@ -430,7 +433,18 @@ final class FollowerSet {
     private @Nullable Placement planPlacement(Placement placement, boolean mayAdmitJoiners) {
         List<String> unreadNames = unreadCopies.planStoredNodes();
         if (!unreadNames.equals(placement.recovery().listUnreadNodes())) {
-            return placement.withRecovery(placement.recovery().withUnreadNodes(unreadNames));
+            // A wiped node that remained a former replica would be recorded again.
+            return placement
+                    .withRecovery(placement.recovery().withUnreadNodes(unreadNames))
+                    .omitFormerReplicas(Placements.listNames(listFollowers(FollowerProgress::isEmpty)));
+        }
+        if (awaitsIntactSource()) {
+            List<String> emptyNames = formerReplicaSurvey.pollEmptyNodes(placement);
+            if (!emptyNames.isEmpty()) {
+                return placement.omitFormerReplicas(emptyNames);
+            }
+        } else {
+            formerReplicaSurvey.close();
         }
         NodeId successor = chooseSuccessor(placement);
         if (successor != null && context.handovers().tryStartHandover(replica)) {

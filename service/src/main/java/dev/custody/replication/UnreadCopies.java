@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A primary's record of the copies that a move would delete, although their nodes could not read a lost block and may have its
- * only intact copy. The placement names those nodes, because a restart forgets the lost blocks.
+ * A primary's record of the copies that a move would delete, although their nodes were absent or could not read a lost block, and
+ * may have its only intact copy. The placement names those nodes, because a restart forgets the lost blocks.
  */
 final class UnreadCopies {
     private final ReplicationContext context;
@@ -44,7 +44,9 @@ final class UnreadCopies {
 
     /** Returns the nodes that the next placement should name. A node that was removed or wiped has nothing to supply. */
     List<String> planStoredNodes() {
-        List<String> nodeNames = listNodes();
+        List<String> nodeNames = Stream.concat(listNodes().stream(), listAbsentNodes().stream())
+                .distinct()
+                .toList();
         if (nodeNames.isEmpty() || context.catalog().getFeatureLevel() < FeatureLevels.SECOND) {
             return replica.getPlacement().recovery().listUnreadNodes();
         } else if (tryConfirmRepair()) {
@@ -55,6 +57,24 @@ final class UnreadCopies {
                 .filter(name -> followers.stream()
                         .noneMatch(follower ->
                                 follower.isEmpty() && follower.getNode().name().equals(name)))
+                .toList();
+    }
+
+    /**
+     * Lists the former replicas that are no running members, if there is a lost block. A block counts as lost without their answers.
+     * A kept copy is never deleted automatically, and needs no record.
+     */
+    private List<String> listAbsentNodes() {
+        if (getLostBlocks().isEmpty()) {
+            return List.of();
+        }
+        Placement placement = replica.getPlacement();
+        List<String> runningNames = Placements.listNames(
+                placement.inSync().stream().filter(context.detector()::isAlive).toList());
+        return placement.formerReplicas().stream()
+                .filter(name -> !runningNames.contains(name))
+                .filter(name -> !placement.recovery().keptTerms().containsKey(name))
+                .filter(context.catalog().listStorageNodes()::contains)
                 .toList();
     }
 

@@ -31,9 +31,11 @@ public record ReplicaChunk(
      *
      * @param secondChecksum as in a base's checksum file
      * @param isUnchanged whether the block is that of the layer's origin at the oldest index of the header's basis
+     * @param actualSecondChecksum that of the sender's stored bytes if they fail {@code secondChecksum}, and otherwise 0
      */
     public record LostBlock(
             @Wire(1) long address,
             @Wire(2) int secondChecksum,
-            @Wire(3) boolean isUnchanged) {}
+            @Wire(3) boolean isUnchanged,
+            @Wire(4) int actualSecondChecksum) {}
 }

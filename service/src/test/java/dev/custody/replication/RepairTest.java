@@ -439,22 +439,90 @@ class RepairTest extends GroupFixture {
         assertEquals(List.of("n3", "n4", "n5", "n2"), getPlacement().listHolders());
     }
 
-    @Test
-    @ExpectedToFail(value = "only a running member is recorded for a lost block", withExceptions = AssertionError.class)
-    void replacementOfStoppedNodeKeepsTheOnlyIntactCopyOfABlock() {
-        runForSeconds(30);
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 200", "true, 0"})
+    void replacementOfStoppedNodeKeepsTheOnlyIntactCopyOfABlock(boolean isRestarted, int entryCount) {
         byte[] block = readBlock("n1", 1);
+        replaceOnlyHolderOfIntactBlock();
+        if (isRestarted) {
+            cutPower("n1", "n2", "n4");
+            startNodes("n1", "n2", "n4");
+            runForSeconds(60);
+        }
+        for (int count = 0; count < entryCount; count++) {
+            getPrimaryLog().append(new byte[0], null);
+            runForSeconds(1);
+        }
+        assertEquals(List.of("n1", "n2", "n4"), listInSyncNames());
+        assertEquals(List.of("n3"), getPrimaryLog().listDamagedNodes());
+
+        startNodes("n3");
+        runForSeconds(180);
+
+        assertTrue(Stream.of("n1", "n2", "n4").allMatch(name -> holdsBlock(name, 1, block)));
+        assertEquals(List.of("n1", "n2", "n4"), getPlacement().listHolders());
+        assertFalse(region.getNode("n3").storesGroup(groupId));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"remove", "wipe", "overwrite"})
+    void replacedNodeIsNotAwaitedOnceItCannotSupplyALostBlock(String action) {
+        replaceOnlyHolderOfIntactBlock();
+
+        switch (action) {
+            case "remove" -> region.getCatalog().forgetNode("n3");
+            case "wipe" -> {
+                region.getNode("n3").replaceVolume(new InMemoryVolume());
+                startNodes("n3");
+            }
+            default -> region.commitWrites(groupId, 16);
+        }
+        runForSeconds(120);
+
+        assertEquals(List.of("n1", "n2", "n4"), getPlacement().listHolders());
+        assertEquals(List.of(), getPrimaryLog().listDamagedNodes());
+    }
+
+    /** The absence of n4 keeps n3 among the former replicas. */
+    @Test
+    void wipedFormerReplicaIsNotRecordedAgainForALostBlock() {
+        runForSeconds(30);
+        cutPower("n3", "n4");
+        region.commitWrites(groupId, 1);
+        Stream.of("n1", "n2").forEach(name -> flipStoredBlock(region.getNode(name), 1));
+        assertThrows(CorruptDataException.class, () -> readBlock("n1", 1));
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
+        runForSeconds(30);
+        assertEquals(List.of("n3"), getPlacement().recovery().listUnreadNodes());
+        int version = getPlacement().version();
+
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+        startNodes("n3");
+        runForSeconds(60);
+
+        assertEquals(List.of("n1", "n2", "n4"), getPlacement().listHolders());
+        assertEquals(version + 1, getPlacement().version());
+    }
+
+    @Test
+    void moveEndsIfEveryReplicaHasLostABlock() {
+        runForSeconds(30);
+        Stream.of("n1", "n2", "n3").forEach(name -> flipStoredBlock(region.getNode(name), 1));
+
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
+        runForSeconds(60);
+
+        assertEquals(List.of("n1", "n2", "n4"), getPlacement().listHolders());
+    }
+
+    /** Damages block 1 on n1 and n2 while n3 is down, and replaces n3 with n4. */
+    private void replaceOnlyHolderOfIntactBlock() {
+        runForSeconds(30);
         cutPower("n3");
         region.commitWrites(groupId, 1);
         Stream.of("n1", "n2").forEach(name -> flipStoredBlock(region.getNode(name), 1));
         region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
         runForSeconds(120);
-
-        startNodes("n3");
-        runForSeconds(180);
-
-        assertTrue(region.getNode("n3").storesGroup(groupId)
-                || Stream.of("n1", "n2", "n4").anyMatch(name -> holdsBlock(name, 1, block)));
     }
 
     @Test
@@ -620,31 +688,31 @@ class RepairTest extends GroupFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the primary never asks a former replica", withExceptions = AssertionError.class)
     void replicaThatAwaitsRequestedRebuildIsCopiedOnceTheReplacedNodeIsWiped() {
-        wipeReplacedSourceOfRequestedRebuild();
-
-        assertEquals(List.of(), getPrimaryLog().listDamagedNodes());
-    }
-
-    @Test
-    void replicaThatAwaitsRequestedRebuildIsCopiedOnceTheWipedNodeIsRemoved() {
-        wipeReplacedSourceOfRequestedRebuild();
-
-        cutPower("n3");
-        region.getCatalog().forgetNode("n3");
+        replaceSourceOfRequestedRebuild();
         runForSeconds(60);
+
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+        startNodes("n3");
+        runForSeconds(120);
 
         assertTrue(region.hasConverged(groupId));
         assertEquals(List.of(), getPrimaryLog().listDamagedNodes());
     }
 
-    private void wipeReplacedSourceOfRequestedRebuild() {
+    @Test
+    void replicaThatAwaitsRequestedRebuildIsNoSourceWhileTheReplacedNodeRestartsWithItsCopy() {
         replaceSourceOfRequestedRebuild();
-        runForSeconds(60);
-        region.getNode("n3").replaceVolume(new InMemoryVolume());
-        startNodes("n3");
-        runForSeconds(120);
+
+        for (int count = 0; count < 5; count++) {
+            startNodes("n3");
+            runForSeconds(30);
+            cutPower("n3");
+            runForSeconds(count);
+        }
+
+        assertEquals(List.of("n3"), getPlacement().formerReplicas());
+        assertEquals(List.of("n1", "n2"), getPrimaryLog().listDamagedNodes());
     }
 
     /** Marks n1 and n2 as {@code group rebuild} does, and replaces n3, which fails at that moment, with n4. */
@@ -725,14 +793,12 @@ class RepairTest extends GroupFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the old block looks like an earlier version with the same CRC32C",
-            withExceptions = AssertionError.class)
     void imageWithDamagedSecondChecksumReplacesNoIntactBlock() {
         byte[] block = readBlock("n1", 1);
         restartWithTwoOldDisks(FileKind.BASE_CHECKSUMS, Long.BYTES + 2);
 
-        assertTrue(Stream.of("n1", "n2", "n3").anyMatch(name -> holdsBlock(name, 1, block)));
+        assertTrue(Stream.of("n1", "n2", "n3").allMatch(name -> holdsBlock(name, 1, block)));
+        region.commitWrites(groupId, 1);
     }
 
     @Test

@@ -140,7 +140,7 @@ final class RegionHealthReport {
         text.append(formatMissingReplicas(status.region(), status.missingReplicas()));
         Objects.requireNonNullElse(status.damagedReplicas(), Map.<String, List<String>>of())
                 .forEach((nodeName, groupNames) -> text.append(
-                        "Node %s has damaged replicas of: %s. Each range is repaired once another replica can read it. If this lasts, check the node's disk and log. A node that may have the intact data is awaited until it returns with that data. If its disk is lost, stop it even if it runs with a new one, and run `custody node remove`. Start it again after the repair.%n"
+                        "Node %s has damaged replicas of: %s. Each range is repaired once another replica can read it. If this lasts, check the node's disk and log. A node that may have the intact data is awaited until it returns. To give that data up, start the node with an empty disk, or stop it and run `custody node remove`.%n"
                                 .formatted(nodeName, NameLists.abbreviateNames(groupNames, MAX_NAMED_GROUP_COUNT))));
         if (!status.awaitedNodes().isEmpty()) {
             text.append(

@@ -140,17 +140,18 @@ final class DiskReplicaExport implements ReplicaExport {
                         isLast,
                         unreadableRanges,
                         layer.completedAddress(),
-                        skipsDamage ? List.of() : describeLostBlocks(layer.layerId(), result.damagedBlocks())),
+                        skipsDamage ? List.of() : describeLostBlocks(layer.layerId(), result)),
                 skipsDamage ? List.of() : result.damagedBlocks(),
                 skipsDamage ? List.of() : result.unreadBlocks());
     }
 
-    private List<ReplicaChunk.LostBlock> describeLostBlocks(long layerId, List<Mapping.Data> damagedBlocks) {
-        return damagedBlocks.stream()
+    private List<ReplicaChunk.LostBlock> describeLostBlocks(long layerId, BlockReader.Result result) {
+        return result.damagedBlocks().stream()
                 .map(block -> new ReplicaChunk.LostBlock(
                         block.startAddress(),
                         block.getSecondChecksum(0),
-                        scan.isUnchanged(context, layerId, block.startAddress())))
+                        scan.isUnchanged(context, layerId, block.startAddress()),
+                        result.actualSecondChecksums().getOrDefault(block.startAddress(), 0)))
                 .toList();
     }
 

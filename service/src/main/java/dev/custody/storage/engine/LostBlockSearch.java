@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Searches the replica that an import will replace for the blocks that one chunk has lost, because it may have their only intact
- * copies. Only the tracked changes prove a version: the sender's checksums may be those of an earlier one, after a lost write.
+ * copies. The sender's checksums alone prove no version: they may be those of an earlier one, after a lost write.
  */
 final class LostBlockSearch {
     private enum Outcome {
@@ -95,7 +95,7 @@ final class LostBlockSearch {
         return chunk.lostBlocks().stream()
                 .filter(block -> block.address() == address)
                 .findFirst()
-                .orElse(isIntact ? null : new LostBlock(address, BaseEntry.NO_SECOND_CHECKSUM, false));
+                .orElse(isIntact ? null : new LostBlock(address, BaseEntry.NO_SECOND_CHECKSUM, false, 0));
     }
 
     /** Returns whether only the sender's CRC32C is damaged: its second checksum proves the version, and the replica has the same bytes. */
@@ -142,13 +142,27 @@ final class LostBlockSearch {
         if (content == null) {
             return Outcome.ABSENT;
         }
-        if (!hasSameVersion) {
-            return BaseEntry.matchesSecondChecksum(ByteBuffer.wrap(content), 0, block.secondChecksum())
-                    ? Outcome.UNDECIDED
-                    : Outcome.ABSENT;
+        Outcome outcome =
+                hasSameVersion ? Outcome.SUBSTITUTED : compareSecondChecksums(block, ByteBuffer.wrap(content));
+        if (outcome == Outcome.SUBSTITUTED) {
+            target.put(0, content);
         }
-        target.put(0, content);
-        return Outcome.SUBSTITUTED;
+        return outcome;
+    }
+
+    /**
+     * If the sender stores {@code content} too, either its second checksum is damaged or its disk has lost the write of a later
+     * version. That version's second checksum differs in only one bit with a probability of 2^-26.
+     */
+    private static Outcome compareSecondChecksums(LostBlock block, ByteBuffer content) {
+        if (BaseEntry.matchesSecondChecksum(content, 0, block.secondChecksum())) {
+            return Outcome.UNDECIDED;
+        } else if (BaseEntry.computeSecondChecksum(content, 0) != block.actualSecondChecksum()) {
+            return Outcome.ABSENT;
+        }
+        return Integer.bitCount(block.secondChecksum() ^ block.actualSecondChecksum()) == 1
+                ? Outcome.SUBSTITUTED
+                : Outcome.UNDECIDED;
     }
 
     /** Returns null unless {@code sources} have an intact data block with {@code checksum} at {@code address}. */

@@ -15,7 +15,7 @@ public final class BaseEntry {
 
     private BaseEntry() {}
 
-    static int computeSecondChecksum(ByteBuffer content, int offset) {
+    public static int computeSecondChecksum(ByteBuffer content, int offset) {
         CRC32 crc = new CRC32();
         crc.update(content.slice(offset, BLOCK_BYTES));
         return (int) crc.getValue() | Integer.MIN_VALUE;

@@ -17,8 +17,10 @@ import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -33,8 +35,16 @@ public final class BlockReader {
      *
      * @param damagedBlocks have one block each, which {@code blocks} holds with its recorded checksum
      * @param unreadBlocks those of them whose read failed, so that {@code blocks} lacks their stored bytes
+     * @param actualSecondChecksums by address, the second checksum of the stored bytes of each block that fails the recorded one
      */
-    public record Result(BlockBatch blocks, List<Mapping.Data> damagedBlocks, List<Mapping.Data> unreadBlocks) {}
+    public record Result(
+            BlockBatch blocks,
+            List<Mapping.Data> damagedBlocks,
+            List<Mapping.Data> unreadBlocks,
+            Map<Long, Integer> actualSecondChecksums) {}
+
+    /** The blocks that a read has replaced with zeroes. See {@link Result}. */
+    private record ZeroedBlocks(Set<Integer> unreadOffsets, Map<Long, Integer> actualSecondChecksums) {}
 
     /** Stored blocks and their offset in the target. */
     private record Transfer(Mapping.Data data, int offset) {}
@@ -80,7 +90,8 @@ public final class BlockReader {
         for (Mapping.Data data : step.data()) {
             transfers.add(new Transfer(data, (int) (data.startAddress() - step.startAddress()) * BLOCK_BYTES));
         }
-        Set<Integer> unreadOffsets = readRanges(transfers, ByteBuffer.wrap(content));
+        Set<Integer> unreadOffsets =
+                readRanges(transfers, ByteBuffer.wrap(content)).unreadOffsets();
         checkUndamaged(findDamagedBlocks(transfers, content), listUnreadBlocks(transfers, unreadOffsets), layerId);
         transfers.forEach(transfer -> checkNotLost(transfer, content));
         verifyHoles(step);
@@ -151,9 +162,12 @@ public final class BlockReader {
     public Result readBatch(MergeScan.Step step) {
         BlockBatch blocks = BlockBatch.allocate(step.extents(), step.listChecksums());
         List<Transfer> transfers = listTransfers(step, blocks.getDataOffset(0));
-        Set<Integer> unreadOffsets = readRanges(transfers, ByteBuffer.wrap(blocks.getBytes()));
+        ZeroedBlocks zeroed = readRanges(transfers, ByteBuffer.wrap(blocks.getBytes()));
         return new Result(
-                blocks, findDamagedBlocks(transfers, blocks.getBytes()), listUnreadBlocks(transfers, unreadOffsets));
+                blocks,
+                findDamagedBlocks(transfers, blocks.getBytes()),
+                listUnreadBlocks(transfers, zeroed.unreadOffsets()),
+                zeroed.actualSecondChecksums());
     }
 
     /** Like {@link #readBatch}, but a frame can refer to the result's data without a copy. */
@@ -161,7 +175,7 @@ public final class BlockReader {
         int[] checksums = step.listChecksums();
         try (BlockBuffer data = context.volume().allocateBuffer(checksums.length * BLOCK_BYTES)) {
             List<Transfer> transfers = listTransfers(step, 0);
-            Set<Integer> unreadOffsets = readRanges(transfers, data.getContent());
+            ZeroedBlocks zeroed = readRanges(transfers, data.getContent());
             BlockBatch blocks = BlockBatch.joinParts(
                     BlockBatch.encodeIndex(step.extents(), checksums, 0).array(), data.createReference());
             return new Result(
@@ -170,7 +184,8 @@ public final class BlockReader {
                                     && IntStream.of(checksums).noneMatch(value -> value == ZERO_BLOCK_CHECKSUM)
                             ? List.of()
                             : findDamagedBlocks(listTransfers(step, blocks.getDataOffset(0)), blocks.getBytes()),
-                    listUnreadBlocks(transfers, unreadOffsets));
+                    listUnreadBlocks(transfers, zeroed.unreadOffsets()),
+                    zeroed.actualSecondChecksums());
         }
     }
 
@@ -192,21 +207,25 @@ public final class BlockReader {
     }
 
     /**
-     * Zeroes each block that fails its second checksum, so that its copies fail the only one that they keep. Returns the
-     * offsets of the blocks whose read failed, which are zeroes too.
+     * Zeroes each block that fails its second checksum, so that its copies fail the only one that they keep. The blocks
+     * whose read failed are zeroes too.
      */
-    private Set<Integer> readRanges(List<Transfer> transfers, ByteBuffer target) {
+    private ZeroedBlocks readRanges(List<Transfer> transfers, ByteBuffer target) {
+        Map<Long, Integer> actualSecondChecksums = new HashMap<>();
         Set<Integer> unreadOffsets = new HashSet<>();
         readFiles(transfers, target, unreadOffsets);
         for (Transfer transfer : transfers) {
             for (int blockIndex = 0; blockIndex < transfer.data().countBlocks(); blockIndex++) {
                 int offset = transfer.offset() + blockIndex * BLOCK_BYTES;
                 if (!transfer.data().matchesSecondChecksum(blockIndex, target, offset)) {
+                    actualSecondChecksums.put(
+                            transfer.data().startAddress() + blockIndex,
+                            BaseEntry.computeSecondChecksum(target, offset));
                     target.put(offset, ZERO_BLOCK, 0, BLOCK_BYTES);
                 }
             }
         }
-        return unreadOffsets;
+        return new ZeroedBlocks(unreadOffsets, actualSecondChecksums);
     }
 
     private void readFiles(List<Transfer> transfers, ByteBuffer target, Set<Integer> unreadOffsets) {

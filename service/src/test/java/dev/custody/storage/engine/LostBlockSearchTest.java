@@ -73,6 +73,40 @@ class LostBlockSearchTest {
         assertThat(tryInstallImage(isIncremental)).isFalse();
     }
 
+    /** The source's disk has lost the write of the data, so it stores the target's version. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neverSubstitutesVersionOfStaleData(boolean isIncremental) {
+        target.retainLayers(HEAD);
+        source.retainLayers(HEAD);
+        source.finishBackgroundWork();
+        source.getGroup().getChanges().pinAppliedIndex();
+        String fileName = source.getOnlyFile(FileKind.BASE_DATA);
+        ByteBuffer staleData = sourceVolume.readFile(fileName);
+        source.write(HEAD, createBlock(3));
+        source.finishBackgroundWork();
+        sourceVolume.write(fileName, 0, staleData);
+
+        assertThat(tryInstallImage(isIncremental)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1 << 12, 1 << 31})
+    void substitutesBlockIfOneBitOfSecondChecksumIsFlipped(int bitMask) {
+        flipSecondChecksumBits(bitMask);
+
+        assertThat(tryInstallImage(false)).isTrue();
+
+        assertThat(target.read(ROOT, 0, 1).getBytes()).isEqualTo(createBlock(1).getBytes());
+    }
+
+    @Test
+    void keepsReplicaIfSeveralBitsOfSecondChecksumAreFlipped() {
+        flipSecondChecksumBits(0b11);
+
+        assertThat(tryInstallImage(false)).isFalse();
+    }
+
     @Test
     void substitutesBlockThatIsUnchangedSinceBasis() {
         damageSource(HEAD, SECTOR_BYTES);
@@ -133,6 +167,12 @@ class LostBlockSearchTest {
         assertThat(tryInstallImage(false)).isTrue();
 
         assertThrows(CorruptDataException.class, () -> target.read(ROOT, 0, 1));
+    }
+
+    private void flipSecondChecksumBits(int bitMask) {
+        String fileName = source.getOnlyFile(FileKind.BASE_CHECKSUMS);
+        ByteBuffer entries = sourceVolume.readFile(fileName);
+        sourceVolume.write(fileName, 0, entries.putInt(0, entries.getInt(0) ^ bitMask));
     }
 
     private void damageSource(long layerId, int byteCount) {
