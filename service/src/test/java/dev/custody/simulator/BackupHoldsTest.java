@@ -42,6 +42,19 @@ class BackupHoldsTest {
     }
 
     @Test
+    void keepsAHoldOfOneCopyThroughAHoldOfAllAndThePeersUnhold() {
+        completeJob(pair.south, JobAction.HOLD_BACKUP, fixture.selectBackup());
+        sites.forEach(site -> completeJob(site, JobAction.HOLD_BACKUP, allCopies));
+
+        completeJob(pair.north, JobAction.UNHOLD_BACKUP, allCopies);
+
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(sites).map(site -> findLabel(site, fixture.backupId).held()).containsExactly(false, true);
+        completeJob(pair.south, JobAction.UNHOLD_BACKUP, allCopies);
+        deleteBothCopies();
+    }
+
+    @Test
     void refusesAHoldAfterARestartThatFollowsItsVoteForADeletion() {
         completeJob(pair.north, JobAction.DELETE_BACKUP, allCopies);
         pair.cutLink();

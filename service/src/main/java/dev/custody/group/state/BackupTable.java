@@ -366,8 +366,10 @@ public final class BackupTable {
     }
 
     private void applyHoldRequest(GroupCommand.SetHold hold) {
+        StoredBackup backup = backups.get(hold.backupId());
+        boolean keepsOwnHold = clock.hasSecondLevel() && hold.held() && backup != null && hasOwnHold(backup.label());
         setHold(hold.backupId(), hold.held());
-        if (hold.allCopies()) {
+        if (hold.allCopies() && !keepsOwnHold) {
             holdSourcesByBackupId.put(hold.backupId(), HoldSource.ALL_COPIES_REQUEST);
         } else {
             holdSourcesByBackupId.remove(hold.backupId());
