@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param abortedFailover the latest one; null unless the sender answers under a confirmed term
  * @param timeMillis the sender's wall clock, which gives the age of the times in {@code timeline}; null without that, and from 0.4.0
  * @param custodyAgeMillis a lower bound on the time since the sender got its custody, if it answers under a confirmed term
+ * @param lacksAutoTakeover whether the sender's present spec, which may not be mirrored yet, has no {@code auto_takeover}; false from 0.4.0
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,
@@ -70,7 +71,8 @@ public record PeerReport(
         @Wire(74) List<PeerWriter> diskWriters,
         @Wire(501) @Nullable AbortedFailover abortedFailover,
         @Wire(502) @Nullable Long timeMillis,
-        @Wire(503) @Nullable Long custodyAgeMillis) {
+        @Wire(503) @Nullable Long custodyAgeMillis,
+        @Wire(41) boolean lacksAutoTakeover) {
     /** Above every RPO. */
     public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
 
@@ -105,6 +107,7 @@ public record PeerReport(
                 diskWriters,
                 abortedFailover,
                 timeMillis,
-                custodyAgeMillis);
+                custodyAgeMillis,
+                lacksAutoTakeover);
     }
 }

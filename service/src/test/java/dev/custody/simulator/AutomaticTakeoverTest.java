@@ -4,7 +4,9 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.CustodyState;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.Protection;
 import java.time.Duration;
@@ -82,6 +84,29 @@ final class AutomaticTakeoverTest {
         cutLinkFor(Duration.ofMinutes(5));
 
         assertThat(getSouthState()).isEqualTo(CustodyState.STANDBY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, STANDBY", "true, ACTIVE"})
+    void followsARemovalOfTheSettingThatIsNotMirroredYet(boolean isRestored, CustodyState expectedState) {
+        GroupSpec originalSpec = pair.north.awaitDetail(GROUP_NAME).spec();
+        pair.enableAutomaticTakeover(PERIOD);
+        GroupSpec enabledSpec = pair.north.awaitDetail(GROUP_NAME).spec();
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
+        pair.writeBytes(pair.north, 4096);
+        BackupFixture.applySpec(pair.north, originalSpec);
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+        if (isRestored) {
+            BackupFixture.applySpec(pair.north, enabledSpec);
+            pair.scheduler.runFor(Duration.ofSeconds(2));
+        }
+        assertThat(pair.south.awaitDetail(GROUP_NAME).spec()).isEqualTo(enabledSpec);
+
+        cutLinkFor(Duration.ofSeconds(5));
+        pair.findPrimary(pair.south).crash();
+        pair.scheduler.runFor(PERIOD.multipliedBy(3));
+
+        assertThat(getSouthState()).isEqualTo(expectedState);
     }
 
     @Test

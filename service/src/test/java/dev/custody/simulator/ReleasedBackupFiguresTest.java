@@ -149,7 +149,8 @@ final class ReleasedBackupFiguresTest {
                 List.of(),
                 null,
                 null,
-                null);
+                null,
+                false);
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);
         Delta delta = Delta.identifyBackupCopy(baseId, copyId);

@@ -71,10 +71,10 @@ public final class AutomaticTakeover {
         return isEligible && layout != null ? layout.spec().autoTakeoverMillis() : null;
     }
 
-    /** A peer without a quorum still sends queries, in which only a pause is committed state. */
+    /** A peer without a quorum still sends queries, in which only a pause and the spec are committed state. */
     private boolean isPeerProtected(GroupState state) {
         PeerReport lastReport = mirror.findPeerReport();
-        if (lastReport != null && lastReport.protection() == Protection.PAUSED) {
+        if (lastReport != null && (lastReport.protection() == Protection.PAUSED || lastReport.lacksAutoTakeover())) {
             return false;
         }
         PeerReport answer = mirror.findAnsweredReport();

@@ -36,6 +36,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
             long checkedSettingsVersion,
             boolean isProtected,
             boolean isTakeoverPending,
+            boolean lacksAutoTakeover,
             boolean hasSpace,
             boolean acceptsFreeingDelta,
             boolean hasFollower,
@@ -63,6 +64,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 peer == null ? 0 : peer.witnessTerms().settingsVersion(),
                 mirror.describeProtection() == Protection.PROTECTED,
                 isTakeoverPending(),
+                lacksAutoTakeover(),
                 mirror.getReceiver().hasSpace(),
                 mirror.getReceiver().computeMaxFreeingDeltaBytes() > 0,
                 !context.getLog().listSuccessorNodes().isEmpty(),
@@ -129,7 +131,8 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                                 .findAbortedFailover(context.getLoop().getWallClockMillis())
                         : null,
                 includesHosts ? context.getLoop().getWallClockMillis() : null,
-                includesHosts ? measureCustodyAgeMillis(state) : null);
+                includesHosts ? measureCustodyAgeMillis(state) : null,
+                lacksAutoTakeover());
     }
 
     /** If the history has dropped the activation, the oldest later event understates the age, which can only refuse a stand-down. */
@@ -139,6 +142,14 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 .findFirst()
                 .map(event -> context.getLoop().getWallClockMillis() - event.timeMillis())
                 .orElse(null);
+    }
+
+    private boolean lacksAutoTakeover() {
+        GroupState state = context.getCommitted();
+        Layout layout = state.getChain().getLayout();
+        return state.getCustody().current().isActive()
+                && layout != null
+                && layout.spec().autoTakeoverMillis() == null;
     }
 
     private boolean isTakeoverPending() {
