@@ -121,7 +121,10 @@ final class MovedRequestCheck {
         }
         Set<String> selectedIds = listBackupIds(job, _ -> true);
         Set<String> silentGroupNames = Set.copyOf(BulkBackupCommand.listUnavailableGroups(job));
+        List<String> unholdDetails =
+                order.action() == JobAction.HOLD_BACKUP ? listLaterUnholdDetails(newRegion, job) : List.of();
         Predicate<BackupView> isLater = copy -> copy.sealTimeMillis() > job.submitTimeMillis()
+                || (!copy.held() && unholdDetails.stream().anyMatch(detail -> detail.startsWith("backup " + copy.id() + " ")))
                 || (copy.isOriginal()
                         && copy.storedIn().equals(job.region())
                         && !selectedIds.contains(copy.id())
@@ -160,6 +163,17 @@ final class MovedRequestCheck {
                     "refused (request_id_conflict): request %s has run only in %s, and backup %s may have been made, relabelled, held or unheld since, so nothing was changed. Next, to make the change now: use a new request ID"
                             .formatted(order.requestId(), job.region(), NameLists.abbreviateNames(laterIds)));
         }
+    }
+
+    /** Only the audit trail distinguishes a copy that was unheld since {@code job} from one that its hold has not reached. */
+    private static List<String> listLaterUnholdDetails(ApiClient region, JobView job) {
+        var filters = Map.of("action", "unhold_backup", "since_millis", Long.toString(job.submitTimeMillis()));
+        return new AuditReader(region)
+                .listEvents(filters, Long.MAX_VALUE).stream()
+                        .filter(event -> event.outcome().equals(AuditEvent.DONE)
+                                && !event.actor().equals(AuditEvent.AUTOMATIC_ACTOR))
+                        .map(AuditEvent::detail)
+                        .toList();
     }
 
     private static Set<String> listBackupIds(JobView job, Predicate<JobView.Result> condition) {

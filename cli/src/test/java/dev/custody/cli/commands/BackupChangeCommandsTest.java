@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.AuditPage;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupList;
@@ -14,6 +15,7 @@ import dev.custody.api.model.Json;
 import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
+import dev.custody.model.AuditEvent;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.LostRange;
@@ -58,6 +60,7 @@ class BackupChangeCommandsTest {
         storeCopy(cluster.south, ApiSamples.createBackup(BACKUP_ID, "south"));
         answerJobs(cluster.north, createRow(BACKUP_ID, null));
         answerJobs(cluster.south, createRow(BACKUP_ID, null));
+        cluster.south.setHandler("/v1/audit", _ -> new AuditPage("south", List.of(), null));
         cluster.setGroups(List.of(createGroup(CustodyState.STANDBY, 2)), List.of(createGroup(CustodyState.ACTIVE, 2)));
     }
 
@@ -148,6 +151,36 @@ class BackupChangeCommandsTest {
         FakeCluster.Result result = cluster.runCommand("backup unhold --created-by incident --yes --request-id repeat");
 
         assertThat(result.exitCode()).as(result.stderr()).isNotEqualTo(ExitCode.REFUSED);
+    }
+
+    /** South missed the first attempt. Its copy is not held, and its audit trail has the given later unhold. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # actor,     isSameBackup, outcome, isRefused
+            ann,         true,         done,    true
+            ann,         false,        done,    false
+            ann,         true,         refused, false
+            (automatic), true,         done,    false
+            """)
+    void repeatedHoldUndoesNoUnholdInTheRegionThatMissedIt(
+            String actor, boolean isSameBackup, String outcome, boolean isRefused) {
+        for (FakeNode node : List.of(cluster.north, cluster.south)) {
+            ObjectNode copy = Json.MAPPER.valueToTree(
+                    ApiSamples.createBackup(BACKUP_ID, node == cluster.north ? "north" : "south"));
+            storeCopy(node, Json.MAPPER.convertValue(copy.put("held", node == cluster.north), BackupView.class));
+        }
+        ObjectNode firstJob = Json.MAPPER.valueToTree(
+                ApiSamples.createJob("north", JobAction.HOLD_BACKUP, null, Map.of(), createRow(BACKUP_ID, null)));
+        cluster.north.setHandler("/v1/jobs/repeat", _ -> firstJob.put("submit_time_millis", 1));
+        cluster.south.setHandler("/v1/jobs/repeat", _ -> new ApiError(ApiError.Code.UNKNOWN_JOB, "absent"));
+        String detail = "backup %s is not held".formatted(BACKUP_ID + (isSameBackup ? "" : "0"));
+        var event = new AuditEvent("id", 2, actor, "unhold_backup", "later", "orders", outcome, detail);
+        cluster.south.setHandler("/v1/audit", _ -> new AuditPage("south", List.of(event), null));
+
+        FakeCluster.Result result = cluster.runCommand("backup hold --created-by incident --request-id repeat");
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(isRefused ? ExitCode.REFUSED : ExitCode.DONE);
+        assertThat(listSubmissions()).hasSize(isRefused ? 0 : 2);
     }
 
     /** South missed the first attempt, whose only row is given. North has made the backup, and both copies are locked. */
