@@ -13,6 +13,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy is deleted or overwritten only if the present history provably contains it. */
 class ForgottenHistoryTest extends GroupFixture {
@@ -68,6 +69,23 @@ class ForgottenHistoryTest extends GroupFixture {
 
         assertThat(region.getCatalog().getPlacement(earlierId).recovery().keptTerms())
                 .containsOnlyKeys("n3");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the copy looks like one of a forgotten history", withExceptions = AssertionError.class)
+    void deletesCopyOfEarlierReleaseThatWasMovedDuringItsNodesRestart() {
+        region.getCatalog().setFeatureLevel(FeatureLevels.FIRST);
+        UUID earlierId = startGroupInTermOne(List.of("n1", "n2", "n3"));
+        region.commitWrites(earlierId, 2);
+        cutPower("n3");
+        region.getCatalog().setReplicas(earlierId, List.of("n1", "n2", "n4"));
+        runForSeconds(60);
+
+        startNodes("n3");
+        runForSeconds(60);
+
+        assertThat(region.getCatalog().getPlacement(earlierId).recovery().keptTerms())
+                .isEmpty();
     }
 
     @Test
