@@ -40,6 +40,11 @@ public record Snapshot(
         return layout == null || layout.hasSameDiskNumbers(otherLayout) ? null : layout.diskNames();
     }
 
+    /** Returns this snapshot's disks by number if one of them is incomplete, and otherwise null. */
+    public @Nullable List<String> findIncompleteDiskOrder() {
+        return layout == null || layout.incompleteDisks() == null ? null : layout.diskNames();
+    }
+
     public boolean isInitial() {
         return id.equals(INITIAL.id);
     }

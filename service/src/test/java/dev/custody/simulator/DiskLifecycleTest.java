@@ -299,6 +299,25 @@ final class DiskLifecycleTest {
     }
 
     @Test
+    void standDownKeepsNoForkWithADiskThatWasBeingCopied() {
+        startBlockedCopy();
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        blockCopies(false);
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        pair.link.healPartitions();
+
+        String backupId = BackupFixture.completeJob(north, JobAction.RESYNC, JobTarget.NONE)
+                .backupId();
+
+        BackupFixture.completeJob(north, JobAction.COPY_BACKUP, JobTarget.selectBackup(backupId));
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(List.of(north, south))
+                .map(site -> BackupFixture.findLabel(site, backupId).fork())
+                .containsOnlyNulls();
+    }
+
+    @Test
     void drillLacksADiskThatIsBeingCopied() {
         startBlockedCopy();
 

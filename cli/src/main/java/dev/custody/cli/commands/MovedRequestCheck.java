@@ -124,7 +124,8 @@ final class MovedRequestCheck {
         List<String> unholdDetails =
                 order.action() == JobAction.HOLD_BACKUP ? listLaterUnholdDetails(newRegion, job) : List.of();
         Predicate<BackupView> isLater = copy -> copy.sealTimeMillis() > job.submitTimeMillis()
-                || (!copy.held() && unholdDetails.stream().anyMatch(detail -> detail.startsWith("backup " + copy.id() + " ")))
+                || (!copy.held()
+                        && unholdDetails.stream().anyMatch(detail -> detail.startsWith("backup " + copy.id() + " ")))
                 || (copy.isOriginal()
                         && copy.storedIn().equals(job.region())
                         && !selectedIds.contains(copy.id())

@@ -261,7 +261,8 @@ final class CopyTarget implements ChunkReceiver.Target {
                     context.getLoop().getWallClockMillis(),
                     null,
                     false,
-                    current.automatic()));
+                    current.automatic(),
+                    null));
         }
     }
 
@@ -332,7 +333,8 @@ final class CopyTarget implements ChunkReceiver.Target {
                         context.getLoop().getWallClockMillis(),
                         hasFork ? oldest.layerId() : null,
                         replacesBranch(current),
-                        current.automatic()),
+                        current.automatic(),
+                        hasFork ? oldest.snapshot().findIncompleteDiskOrder() : null),
                 base.layerId() == Layers.EMPTY ? SnapshotChain.ERASURE : null);
         return null;
     }

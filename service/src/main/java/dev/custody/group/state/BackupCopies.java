@@ -229,7 +229,8 @@ public final class BackupCopies {
                         && label.changeList() != null
                         && label.changeList() != Backup.ChangeList.SUPERSET);
         long forkLayerId = Objects.requireNonNullElse(begin.forkLayerId(), begin.baseLayerId());
-        var backup = new StoredBackup(label, begin.layout(), logIndex, listsAllData ? Layers.EMPTY : forkLayerId, null);
+        var backup = new StoredBackup(
+                label, begin.layout(), logIndex, listsAllData ? Layers.EMPTY : forkLayerId, begin.forkDiskNames());
         incoming = new Incoming(begin.copyId(), backup, 0, begin.timeMillis(), begin.automatic());
     }
 

@@ -443,6 +443,7 @@ public sealed interface GroupCommand {
      *
      * @param forkLayerId null unless this region holds the backup's fork
      * @param replacesBranch whether the backup descends from the peer branch
+     * @param forkDiskNames null unless that fork has an incomplete disk, which needs feature level 2
      */
     @Stored("BeginIncomingCopy")
     record BeginIncomingCopy(
@@ -453,7 +454,8 @@ public sealed interface GroupCommand {
             @Stored("timeMillis") long timeMillis,
             @Stored("forkLayerId") @Nullable Long forkLayerId,
             @Stored("replacesBranch") boolean replacesBranch,
-            @Stored("automatic") boolean automatic)
+            @Stored("automatic") boolean automatic,
+            @Stored("forkDiskNames") @Nullable List<String> forkDiskNames)
             implements CopyCommand {}
 
     /** {@code recordsArrival} is false only in the entries of releases before 0.3.0. Releases before 0.4.0 logged {@code held} in place of {@code holdRecord}. */

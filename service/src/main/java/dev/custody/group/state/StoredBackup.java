@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * A backup's label and the layers that it pins.
  *
  * @param forkLayerId what the backup is compared with: the fork, the content that replaced it, or {@link Layers#EMPTY}
- * @param forkDiskNames that layer's disks by number; null unless it numbers them differently from {@code layout}
+ * @param forkDiskNames that layer's disks by number; null unless it numbers them differently from {@code layout}, or one is
+ *     incomplete. In both cases no fork may be inferred
  * @param timers null until the next entry of the {@link RetentionClock}
  * @param awaitsCopy whether this is a recovery point that the peer has not acknowledged, and whose copy is not queued yet
  */
@@ -84,7 +85,7 @@ public record StoredBackup(
                 chain.getLineage(),
                 null,
                 null);
-        List<String> forkDiskNames = fork.snapshot().findOtherDiskOrder(layout);
+        List<String> forkDiskNames = findDiskOrder(fork, layout);
         return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId(), forkDiskNames);
     }
 
@@ -182,8 +183,12 @@ public record StoredBackup(
                 snapshot.lineage(),
                 null,
                 null);
-        return new StoredBackup(
-                label, layout, newest.layerId(), fork.layerId(), fork.snapshot().findOtherDiskOrder(layout));
+        return new StoredBackup(label, layout, newest.layerId(), fork.layerId(), findDiskOrder(fork, layout));
+    }
+
+    private static @Nullable List<String> findDiskOrder(SnapshotChain.Retained fork, Layout layout) {
+        List<String> diskNames = fork.snapshot().findIncompleteDiskOrder();
+        return diskNames != null ? diskNames : fork.snapshot().findOtherDiskOrder(layout);
     }
 
     private static boolean hasSpec(SnapshotChain.Retained retained, GroupSpec spec) {
