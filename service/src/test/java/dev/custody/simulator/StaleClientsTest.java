@@ -726,8 +726,43 @@ final class StaleClientsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a failover's result omits the fenced hosts", withExceptions = AssertionError.class)
     void failbackNamesTheHostsThatStayFenced() {
+        fenceStoppedClientInSouth();
+
+        CommandResult result = completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
+
+        assertThat(result.message())
+                .contains("192.0.2.1", "custody attachment clear %s --region north".formatted(GROUP_NAME))
+                .doesNotContain("192.0.2.2");
+        var guest = new ClientConnection(north, 0, "192.0.2.1", "");
+        assertThat(guest.writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+        guest.closeSocket();
+        north.clearAttachments(GROUP_NAME);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
+    }
+
+    @Test
+    void dryRunOfFailbackNamesTheClearThatPreventsTheFence() {
+        fenceStoppedClientInSouth();
+        var status = south.awaitStatus(GROUP_NAME);
+        var attempt = new GroupRequest.Attempt(
+                "preview", 1, status.term(), status.epoch(), status.requestRecordCount(), "operator", true);
+
+        CommandResult preview = south.awaitReply(
+                        GROUP_NAME, new GroupRequest.Change(attempt, JobAction.FAILOVER, JobTarget.NONE))
+                .result();
+
+        assertThat(preview.message())
+                .contains("192.0.2.1", "custody attachment clear %s --region south".formatted(GROUP_NAME));
+        south.clearAttachments(GROUP_NAME);
+        assertThat(completeJob(south, JobAction.FAILOVER, JobTarget.NONE).message())
+                .doesNotContain("fenced");
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
+    }
+
+    /** The client has the address 192.0.2.1. Only north's entries are cleared. */
+    private void fenceStoppedClientInSouth() {
         attachMirroredClient().closeSocket();
         completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
         new ClientConnection(south, 1, "192.0.2.2", "@2").writeByte(0);
@@ -736,10 +771,6 @@ final class StaleClientsTest {
         fenced.closeSocket();
         pair.awaitMirrored(south, GROUP_NAME);
         north.runJob(GROUP_NAME, JobAction.CLEAR_ATTACHMENTS, true, JobTarget.NONE);
-
-        var result = south.runJob(GROUP_NAME, JobAction.FAILOVER, false, JobTarget.NONE);
-
-        assertThat(result.message()).contains("192.0.2.1");
     }
 
     @Test

@@ -87,6 +87,9 @@ final class FailoverCommand extends JobSubmitCommand {
                     "No selected group is ready to move from %s to %s.".formatted(sourceRegion, targetRegion));
             return changeOptions.confirmed ? order : order.withConfirmedGroups(Map.of());
         }
+        if (!changeOptions.confirmed) {
+            preview.formatFenceWarnings().lines().forEach(output::printProgress);
+        }
         JobRunner.Order confirmedOrder = confirmPreviews(
                 order,
                 List.of(preview.job()),

@@ -12,6 +12,7 @@ import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.JobWaiter;
+import dev.custody.model.FencedHostText;
 import dev.custody.model.Outcome;
 import dev.custody.model.Reprotection;
 import dev.custody.model.ServerStopText;
@@ -20,6 +21,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A job as the commands print it. */
 record JobReport(JobView job) {
@@ -99,14 +102,22 @@ record JobReport(JobView job) {
     }
 
     String formatOutcomes() {
-        return formatServerWarnings() + createOutcomeReport().formatProblems() + formatSummary();
+        return formatServerWarnings() + formatFenceWarnings() + createOutcomeReport().formatProblems() + formatSummary();
+    }
+
+    private String formatServerWarnings() {
+        return formatWarnings(ServerStopText::findClauses);
+    }
+
+    String formatFenceWarnings() {
+        return formatWarnings(FencedHostText::findClause);
     }
 
     /** The table of done groups shows only its first rows and no message of a stand-down, and a problem shows one example. */
-    private String formatServerWarnings() {
+    private String formatWarnings(Function<String, @Nullable String> findClauses) {
         var text = new StringBuilder();
         for (JobView.Result result : job.results()) {
-            String clauses = ServerStopText.findClauses(result.message());
+            String clauses = findClauses.apply(result.message());
             if (clauses != null) {
                 text.append("Warning: %s: %s%n".formatted(result.group(), clauses));
             }

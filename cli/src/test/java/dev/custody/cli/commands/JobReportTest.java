@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.JobView;
 import dev.custody.cli.ApiSamples;
+import dev.custody.model.FencedHostText;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
@@ -26,6 +27,20 @@ class JobReportTest {
         assertThat(new JobReport(job).formatOutcomes())
                 .contains("Warning: orders: fenced but not stopped: db")
                 .doesNotContain("clean");
+    }
+
+    @Test
+    void warnsOfTheHostsThatStayFencedAfterAFailover() {
+        String clause = FencedHostText.PREFIX + "192.0.2.1";
+        String message = "active; %s; %sdb".formatted(clause, ServerStopText.KILLED_PREFIX);
+        JobView job = ApiSamples.createJob(
+                "north",
+                JobAction.FAILOVER,
+                null,
+                Map.of(),
+                new JobView.Result("orders", Outcome.DONE, null, null, 2L, message));
+
+        assertThat(new JobReport(job).formatOutcomes().lines()).contains("Warning: orders: " + clause);
     }
 
     @Test

@@ -12,6 +12,9 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.mirror.PeerReport;
+import dev.custody.model.FeatureLevels;
+import dev.custody.model.FencedHostText;
+import dev.custody.model.NameLists;
 import dev.custody.model.Protection;
 import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.RefusalReason;
@@ -48,7 +51,8 @@ record FailoverAction(PrimaryContext context, GroupMirror mirror, ServerControl 
             }
             if (run.attempt().dryRun()) {
                 run.finishAsDone(
-                        "would fail over to " + context.getRegions().peerRegion(), GroupCommand.CloseAttempt::new);
+                        "would fail over to " + context.getRegions().peerRegion() + describeFencedHosts(run),
+                        GroupCommand.CloseAttempt::new);
             } else {
                 servers.runAfterStop(run, stop -> logRelease(stop, requireNonNull(report)));
             }
@@ -62,7 +66,7 @@ record FailoverAction(PrimaryContext context, GroupMirror mirror, ServerControl 
             return;
         }
         run.finish(
-                CommandResults.createRunning(CommandResults.describeUnstopped(stop.result()), run.getEpoch())
+                CommandResults.createRunning(describeFencedHosts(run) + CommandResults.describeUnstopped(stop.result()), run.getEpoch())
                         .withDowntime(stop.durationMillis()),
                 entry -> new GroupCommand.Release(
                         entry,
@@ -72,6 +76,21 @@ record FailoverAction(PrimaryContext context, GroupMirror mirror, ServerControl 
                                 run.attempt().jobDependencies(),
                                 entry.timeMillis() - stop.durationMillis(),
                                 entry.timeMillis())));
+    }
+
+    /** Returns a clause that names the hosts whose fences the peer inherits, or an empty string. Before the failover, a local clear prevents that. */
+    private String describeFencedHosts(AttemptRun run) {
+        List<String> hosts = mirror.listStaleClientHosts();
+        if (hosts.isEmpty() || !context.hasFeatureLevel(FeatureLevels.SECOND)) {
+            return "";
+        }
+        String remedy = run.attempt().dryRun()
+                ? "Next, before the failover: stop the clients that custody attachment list {group} names, and run custody attachment clear {group} --region {local}"
+                : "Next: stop those clients, and run custody attachment clear {group} --region {peer}";
+        return context.getRules()
+                .formatMessage(
+                        "; %s%s. {local} has a stale or fenced client of each, so {peer} refuses all their writes to {group}/DISK without @EPOCH. %s"
+                                .formatted(FencedHostText.PREFIX, NameLists.abbreviateNames(hosts), remedy));
     }
 
     private @Nullable Refusal checkPeer(boolean isReachable) {

@@ -33,6 +33,7 @@ import dev.custody.model.Protection;
 import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -175,6 +176,11 @@ public final class GroupMirror {
 
     PeerClients getPeerClients() {
         return peerClients;
+    }
+
+    /** Returns {@link PeerReport#staleClientHosts}. */
+    public List<String> listStaleClientHosts() {
+        return peerClients.listStaleClientHosts();
     }
 
     public LinkHandover getLinkHandover() {
