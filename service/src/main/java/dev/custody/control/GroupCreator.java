@@ -4,6 +4,8 @@ import dev.custody.control.ensemble.RecoveryIds;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.model.RecoveryState.Phase;
+import dev.custody.model.Shards;
+import dev.custody.replication.Catalog;
 import dev.custody.replication.GroupRecovery;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -140,16 +142,35 @@ final class GroupCreator {
         }
     }
 
+    /** See {@link Catalog#predictPlacement}. */
+    CompletableFuture<Catalog.Prediction> predictPlacement(String groupName) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    List<Placement> placements = caches.listPlacements();
+                    Placement planned = createLoadTable(placements).placeGroup(groupName);
+                    int shardIndex = Shards.getShardIndex(planned.groupId());
+                    return new Catalog.Prediction(
+                            planned.replicas(),
+                            placements.stream()
+                                    .filter(placement -> Shards.getShardIndex(placement.groupId()) == shardIndex)
+                                    .toList());
+                },
+                executor);
+    }
+
+    private LoadTable createLoadTable(List<Placement> placements) {
+        return LoadTable.createForNewGroups(
+                caches.listNodes(),
+                placements,
+                new CopyTable(placements, reportReader.fetchReports(MAX_REPORT_AGE), List.of()));
+    }
+
     private void placeGroups(List<String> names) {
         while (!listUnplaced(names).isEmpty()) {
             refreshState();
             checkRegionCanHoldGroups();
             Phase phase = choosePhase();
-            List<Placement> placements = caches.listPlacements();
-            LoadTable loads = LoadTable.createForNewGroups(
-                    caches.listNodes(),
-                    placements,
-                    new CopyTable(placements, reportReader.fetchReports(MAX_REPORT_AGE), List.of()));
+            LoadTable loads = createLoadTable(caches.listPlacements());
             List<String> unplaced = listUnplaced(names);
             for (int start = 0; start < unplaced.size(); start += GROUPS_PER_TRANSACTION) {
                 List<String> batch = unplaced.subList(start, Math.min(unplaced.size(), start + GROUPS_PER_TRANSACTION));

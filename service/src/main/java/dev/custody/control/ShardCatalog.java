@@ -144,6 +144,14 @@ final class ShardCatalog implements Catalog {
     }
 
     @Override
+    public void predictPlacement(String groupName, Consumer<Prediction> callback) {
+        var _ = groupCreator
+                .predictPlacement(groupName)
+                .exceptionally(_ -> new Prediction(List.of(), List.of()))
+                .thenAccept(prediction -> loop.execute(() -> callback.accept(prediction)));
+    }
+
+    @Override
     public void addListener(Consumer<Placement> listener) {
         listeners.add(listener);
         placements.values().forEach(listener);

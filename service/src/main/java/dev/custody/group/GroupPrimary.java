@@ -381,6 +381,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.FindTimeline query ->
                 log.runUnderLease(() -> respond.accept(new GroupReply.Timeline(
                         context.getCommitted().getTimelines().findLatest(query.requestId()))));
+            case GroupRequest.GetStateUsage query ->
+                respond.accept(new GroupReply.StateUsage(new StateLimits(context).findUsage(query.nodeName())));
             case GroupRequest.AbortAttempt abort -> actions.abortAttempt(abort, respond);
             case GroupRequest.PrioritizeResync priority -> resyncs.setPriority(priority, respond);
             case GroupRequest.GetResyncProgress progress ->

@@ -26,6 +26,12 @@ public interface Catalog {
     /** Returns whether the group has a placement, in this shard or another. */
     boolean isPlaced(String groupName);
 
+    /** The nodes that a new group would get now, and the placements of its shard. */
+    record Prediction(List<String> replicas, List<Placement> shardPlacements) {}
+
+    /** Plans a group of this shard or another, and stores nothing. {@code callback} receives empty lists if the plan fails. */
+    void predictPlacement(String groupName, Consumer<Prediction> callback);
+
     /** Returns the highest feature level that all nodes of this region support. */
     int getFeatureLevel();
 

@@ -42,6 +42,10 @@ public final class StateBudget {
         usagesByNodeName.put(nodeName, usage);
     }
 
+    public @Nullable Usage findRemoteUsage(String nodeName) {
+        return usagesByNodeName.get(nodeName);
+    }
+
     /** Lists the local usage, and those that {@code members} last reported. */
     public List<Usage> listUsages(List<NodeId> members) {
         Stream<Usage> remoteUsages = members.stream().map(member -> usagesByNodeName.get(member.name()));

@@ -122,6 +122,11 @@ public final class InMemoryGroup {
             }
 
             @Override
+            public void predictPlacement(String groupName, Consumer<Prediction> callback) {
+                throw new UnsupportedOperationException("a gateway only reads the catalog");
+            }
+
+            @Override
             public void requestPlacement(String groupName) {
                 throw new UnsupportedOperationException("a gateway only reads the catalog");
             }

@@ -213,6 +213,12 @@ public final class CatalogStore {
             return placements.containsKey(Names.deriveGroupId(groupName));
         }
 
+        /** A simulated region has one shard, and places a group on all its nodes. */
+        @Override
+        public void predictPlacement(String groupName, Consumer<Prediction> callback) {
+            loop.execute(() -> callback.accept(new Prediction(List.copyOf(nodeNames), List.copyOf(listPlacements()))));
+        }
+
         @Override
         public int getFeatureLevel() {
             return featureLevel;

@@ -10,6 +10,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,6 +20,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another team's small groups compete with one group for the state budget of north's shard. */
@@ -64,22 +67,53 @@ final class SharedStateBudgetTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a group without a placement has no shard to ask", withExceptions = AssertionError.class)
     void predictsRefusalOfCloneOnFullShard() {
-        String backupId =
-                completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId();
+        JobTarget target = createCloneTarget();
+        assertThat(runDryRun(north, JobAction.RESTORE_AS_GROUP, target).outcome())
+                .isEqualTo(Outcome.DONE);
         createGroupsUntilRefused(_ -> {});
-        var target = new JobTarget(backupId, "recovered", false);
-        var status = north.awaitStatus(GROUP_NAME);
+
+        checkPredictedRefusal(north, JobAction.RESTORE_AS_GROUP, target);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void predictsRefusalOfCloneIfOneNodeIsFull(int nodeIndex) {
+        JobTarget target = createCloneTarget();
+        pair.restartRegion(north, _ -> north.region().listNodes().get(nodeIndex).setMaxStateBytes(1));
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        checkPredictedRefusal(north, JobAction.RESTORE_AS_GROUP, target);
+    }
+
+    @Test
+    //@ExpectedToFail(value = "the dry run of a first drill asks no shard", withExceptions = AssertionError.class)
+    void predictsRefusalOfDrillOnFullShard() {
+        pair.awaitMirrored();
+        pair.restartRegion(pair.south, node -> node.setMaxStateBytes(1));
+
+        checkPredictedRefusal(pair.south, JobAction.START_DRILL, JobTarget.NONE);
+    }
+
+    private JobTarget createCloneTarget() {
+        return new JobTarget(
+                completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId(), "recovered", false);
+    }
+
+    private static void checkPredictedRefusal(Site site, JobAction action, JobTarget target) {
+        CommandResult preview = runDryRun(site, action, target);
+        CommandResult result = site.runJob(GROUP_NAME, action, false, target);
+
+        assertThat(result.reason()).as("%s", result).isEqualTo(RefusalReason.LIMIT_EXCEEDED);
+        assertThat(preview.reason()).as("%s", preview).isEqualTo(RefusalReason.LIMIT_EXCEEDED);
+    }
+
+    private static CommandResult runDryRun(Site site, JobAction action, JobTarget target) {
+        var status = site.awaitStatus(GROUP_NAME);
         var attempt = new GroupRequest.Attempt(
                 "preview", 1, status.term(), status.epoch(), status.requestRecordCount(), "operator", true);
-
-        CommandResult preview = north.awaitReply(
-                        GROUP_NAME, new GroupRequest.Change(attempt, JobAction.RESTORE_AS_GROUP, target))
+        return site.awaitReply(GROUP_NAME, new GroupRequest.Change(attempt, action, target))
                 .result();
-        CommandResult result = north.runJob(GROUP_NAME, JobAction.RESTORE_AS_GROUP, false, target);
-
-        assertThat(preview.outcome()).as("%s", result).isEqualTo(result.outcome());
     }
 
     private void createGroupsUntilRefused(Consumer<String> onCreation) {

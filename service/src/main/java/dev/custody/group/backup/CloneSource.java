@@ -19,6 +19,7 @@ import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.Layout;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
@@ -131,7 +132,8 @@ public final class CloneSource {
         if (run.attempt().dryRun()) {
             Consumer<CommandResult> answer = result -> run.closeAttempt(describeResult(clone, result));
             if (!catalog.isPlaced(clone.groupName())) {
-                answer.accept(CommandResults.createDone("", 0));
+                predictFirstCreation(
+                        createRequest(clone, layout, "", true, 0).layout().spec(), answer);
                 return;
             }
             String silence =
@@ -147,6 +149,17 @@ public final class CloneSource {
                     CommandResults.createRunning("creating group " + clone.groupName(), context.getProposedEpoch()),
                     entry -> new GroupCommand.BeginClone(
                             entry, clone, context.getRegions().localRegion(), timeline));
+        }
+    }
+
+    /** A job can start thousands of drills, and each prediction reads all placements, so a drill has none. */
+    private void predictFirstCreation(GroupSpec spec, Consumer<CommandResult> callback) {
+        Consumer<@Nullable Refusal> answer = refusal -> callback.accept(
+                refusal == null ? CommandResults.createDone("", 0) : CommandResults.createRefused(refusal, 0, null));
+        if (Names.isDrillName(spec.name()) || !context.hasFeatureLevel(FeatureLevels.SECOND)) {
+            answer.accept(null);
+        } else {
+            new CloneRoomCheck(context, crossGroupClient, spec, answer).startCheck(catalog);
         }
     }
 

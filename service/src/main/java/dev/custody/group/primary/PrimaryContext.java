@@ -109,6 +109,10 @@ public final class PrimaryContext {
                 .homeNode();
     }
 
+    String getNodeName() {
+        return shard.regionNetwork().getLocalNode().name();
+    }
+
     public List<NodeId> listInSyncMembers() {
         return requireNonNullElse(shard.catalog().findPlacement(getGroupId()), placement)
                 .inSync();

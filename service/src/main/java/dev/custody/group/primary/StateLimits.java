@@ -58,6 +58,11 @@ public record StateLimits(PrimaryContext context) {
                 .orElse(null);
     }
 
+    public StateBudget.@Nullable Usage findUsage(String nodeName) {
+        StateBudget budget = context.getStateBudget();
+        return nodeName.equals(context.getNodeName()) ? budget.getLocalUsage() : budget.findRemoteUsage(nodeName);
+    }
+
     /** Records the peer's {@link #findHighUsage}. */
     public void recordPeerUsage(StateBudget.@Nullable Usage usage) {
         context.getStateBudget()
@@ -69,7 +74,7 @@ public record StateLimits(PrimaryContext context) {
         Refusal refusal = checkNewSpec(spec);
         List<StateBudget.Usage> peerUsages =
                 context.getStateBudget().listPeerUsages(context.getLoop().getMonotonicMillis());
-        return refusal != null ? refusal : checkShardBytes(_ -> StateSize.measureSpec(spec), peerUsages, "{peer}");
+        return refusal != null ? refusal : checkShardBytes(_ -> StateSize.measureSpec(spec), peerUsages, "{group} in {peer}");
     }
 
     public @Nullable Refusal checkStandDown() {
@@ -137,7 +142,17 @@ public record StateLimits(PrimaryContext context) {
                 && (Names.isDrillName(spec.name()) || new ChangeRules(context).checkCreation() != null);
         return refusal != null
                 ? refusal
-                : checkShardBytes(usage -> addedBytes + (mayUseReserve ? 0 : usage.limitBytes() / 8 * 3));
+                : checkShardBytes(usage -> addedBytes + (mayUseReserve ? 0 : computeReservedBytes(usage)));
+    }
+
+    /** Predicts {@link #checkNewSpec} for another group, which does not exist yet, and whose shard has {@code usages}. */
+    public @Nullable Refusal checkNewGroup(GroupSpec spec, List<StateBudget.Usage> usages) {
+        long addedBytes = StateSize.measureSpec(spec);
+        return checkShardBytes(usage -> addedBytes + computeReservedBytes(usage), usages, spec.name() + " in {local}");
+    }
+
+    private static long computeReservedBytes(StateBudget.Usage usage) {
+        return usage.limitBytes() / 8 * 3;
     }
 
     /** A release takes a snapshot, which is retained until the peer acknowledges a later one. */
@@ -236,17 +251,17 @@ public record StateLimits(PrimaryContext context) {
     }
 
     private @Nullable Refusal checkShardBytes(ToLongFunction<StateBudget.Usage> requiredBytes) {
-        return checkShardBytes(requiredBytes, listUsages(), "{local}");
+        return checkShardBytes(requiredBytes, listUsages(), "{group} in {local}");
     }
 
     private @Nullable Refusal checkShardBytes(
-            ToLongFunction<StateBudget.Usage> requiredBytes, List<StateBudget.Usage> usages, String regionPlaceholder) {
+            ToLongFunction<StateBudget.Usage> requiredBytes, List<StateBudget.Usage> usages, String groupAndRegion) {
         return usages.stream()
                 .filter(usage -> !usage.hasRoom(requiredBytes.applyAsLong(usage)))
                 .findFirst()
                 .map(usage -> refuse(
-                        "the specs and backup labels on the shard of {group} in %s take %d bytes, which leaves no room for this change within the limit of %d bytes. Next: delete backups or groups, or give the nodes a larger heap"
-                                .formatted(regionPlaceholder, usage.totalBytes(), usage.limitBytes())))
+                        "the specs and backup labels on the shard of %s take %d bytes, which leaves no room for this change within the limit of %d bytes. Next: delete backups or groups, or give the nodes a larger heap"
+                                .formatted(groupAndRegion, usage.totalBytes(), usage.limitBytes())))
                 .orElse(null);
     }
 

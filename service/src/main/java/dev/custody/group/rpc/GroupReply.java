@@ -28,6 +28,7 @@ import dev.custody.model.Stored;
 import dev.custody.model.SuspensionReason;
 import dev.custody.model.Wire;
 import dev.custody.model.WriteRestriction;
+import dev.custody.storage.StateBudget;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -226,6 +227,10 @@ public sealed interface GroupReply {
 
     @Wire(503)
     record Timeline(@Wire(1) @Nullable RecoveryTimeline timeline) implements GroupReply {}
+
+    /** {@code usage} is null if the node has not reported one. */
+    @Wire(504)
+    record StateUsage(@Wire(1) StateBudget.@Nullable Usage usage) implements GroupReply {}
 
     @Wire(6)
     record Acknowledged() implements GroupReply {}

@@ -173,6 +173,10 @@ public sealed interface GroupRequest<R extends GroupReply> {
     @Wire(503)
     record FindTimeline(@Wire(1) String requestId) implements GroupRequest<GroupReply.Timeline> {}
 
+    /** Reads the state budget of the group's shard on one of its in-sync members. From feature level 2. */
+    @Wire(504)
+    record GetStateUsage(@Wire(1) String nodeName) implements GroupRequest<GroupReply.StateUsage> {}
+
     /** Asks a group in the caller's {@code start_after} whether it is ready. Without {@code queriesPeer}, a standby answers from the peer's last report. */
     @Wire(501)
     record GetReadiness(@Wire(1) boolean queriesPeer) implements GroupRequest<GroupReply.Readiness> {}
