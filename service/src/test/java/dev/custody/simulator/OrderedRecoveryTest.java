@@ -380,24 +380,69 @@ class OrderedRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an active region's takeover waits for no server", withExceptions = AssertionError.class)
     void takeoverByTheOlderSideOfASplitWaitsForTheServerThatItRestarts() {
+        crashServerOnOlderSide();
+
+        assertThat(takeOverInNorth().outcome()).isEqualTo(Outcome.DONE);
+
+        assertThat(listReadyGroups("north")).contains(OTHER);
+    }
+
+    @Test
+    void takeoverByTheOlderSideFailsIfTheServerThatItRestartsKeepsCrashing() {
+        crashServerOnOlderSide();
+        hostsByRegion.get("north").values().forEach(host -> host.startListener = host.startListener.andThen(
+                instance -> pair.scheduler.schedule(Duration.ofMillis(500), () -> host.killInstance(instance))));
+
+        assertThat(takeOverInNorth().reason()).isEqualTo(RefusalReason.SERVERS_NOT_RUNNING);
+
+        assertThat(pair.north.awaitStatus(OTHER).epoch()).isEqualTo(3);
+    }
+
+    @Test
+    void takeoverOutsideASplitWaitsForNoCrashedServer() {
+        createTiers(1);
+        brokenGroups.add(OTHER);
+        killNorthServers();
+        pair.scheduler.runFor(Duration.ofMillis(400));
+
+        assertThat(runJob(pair.north, JobAction.TAKEOVER, true, List.of(OTHER))
+                        .get(OTHER)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the restarted servers are not in the group's log", withExceptions = AssertionError.class)
+    void takeoverByTheOlderSideWaitsThroughAChangeOfPrimary() {
+        crashServerOnOlderSide();
+        brokenGroups.add(OTHER);
+        String requestId = submitJob(pair.north, JobAction.TAKEOVER, false, List.of(OTHER));
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+
+        pair.restartRegion(pair.north, _ -> {});
+
+        assertThat(awaitJob(pair.north, requestId).get(OTHER).outcome()).isNotEqualTo(Outcome.DONE);
+    }
+
+    private CommandResult takeOverInNorth() {
+        return runJob(pair.north, JobAction.TAKEOVER, false, List.of(OTHER)).get(OTHER);
+    }
+
+    private void crashServerOnOlderSide() {
         createTiers(1);
         runJob(pair.south, JobAction.TAKEOVER, true, List.of(OTHER));
+        killNorthServers();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+    }
+
+    private void killNorthServers() {
         hostsByRegion
                 .get("north")
                 .values()
                 .forEach(host -> host.listAdoptedInstances().stream()
                         .filter(instance -> instance.groupName().equals(OTHER))
                         .forEach(host::killInstance));
-        pair.scheduler.runFor(Duration.ofSeconds(10));
-
-        assertThat(runJob(pair.north, JobAction.TAKEOVER, false, List.of(OTHER))
-                        .get(OTHER)
-                        .outcome())
-                .isEqualTo(Outcome.DONE);
-
-        assertThat(listReadyGroups("north")).contains(OTHER);
     }
 
     @Test

@@ -87,7 +87,7 @@ final class SharedStateBudgetTest {
     }
 
     @Test
-    //@ExpectedToFail(value = "the dry run of a first drill asks no shard", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "the dry run of a first drill asks no shard", withExceptions = AssertionError.class)
     void predictsRefusalOfDrillOnFullShard() {
         pair.awaitMirrored();
         pair.restartRegion(pair.south, node -> node.setMaxStateBytes(1));

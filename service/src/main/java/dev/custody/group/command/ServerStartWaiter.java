@@ -1,5 +1,7 @@
 package dev.custody.group.command;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.CrossGroupClient;
 import dev.custody.group.primary.PrimaryContext;
@@ -37,7 +39,17 @@ public record ServerStartWaiter(
 
     /** {@code peerReport} is null outside a failover. */
     private record ServerReport(
-            List<ServerCondition> conditions, @Nullable PeerReport peerReport) {}
+            List<ServerCondition> conditions, @Nullable PeerReport peerReport, boolean awaitsCrashedServers) {
+        ServerReport(List<ServerCondition> conditions, @Nullable PeerReport peerReport) {
+            this(conditions, peerReport, false);
+        }
+
+        boolean hasAwaitedServer() {
+            return mayStillStart(conditions)
+                    || (awaitsCrashedServers
+                            && conditions.stream().anyMatch(server -> server.state() == ServerCondition.State.CRASHED));
+        }
+    }
 
     private interface ServerQuery {
         /** {@code callback} receives null if there is no answer. */
@@ -125,13 +137,28 @@ public record ServerStartWaiter(
                 : null;
         return switch (action) {
             case TAKEOVER, RESTORE_IN_PLACE ->
-                context.getCommitted().getCustody().activeSinceEpoch() == result.epoch() ? localQuery : null;
+                context.getCommitted().getCustody().activeSinceEpoch() == result.epoch()
+                        ? localQuery
+                        : selectRestartedServers(localQuery, servers.listRestartedServers(result.epoch()));
             case START_SERVERS -> localQuery;
             case FAILOVER -> servers.hasManagedServers() ? this::queryPeer : null;
             case START_DRILL, RESTORE_AS_GROUP ->
                 target.startServers() ? callback -> queryClone(target, callback) : null;
             default -> null;
         };
+    }
+
+    /** A host reports a server's earlier crash until a restart has lasted, so only the timeout ends the wait for a crashed one. */
+    private static @Nullable ServerQuery selectRestartedServers(@Nullable ServerQuery query, List<String> names) {
+        if (query == null || names.isEmpty()) {
+            return null;
+        }
+        return callback -> query.readReport(report -> callback.accept(new ServerReport(
+                requireNonNull(report).conditions().stream()
+                        .filter(server -> names.contains(server.name()))
+                        .toList(),
+                null,
+                true)));
     }
 
     private void queryPeer(Consumer<@Nullable ServerReport> callback) {
@@ -192,7 +219,7 @@ public record ServerStartWaiter(
             boolean isWaiting = report != null
                     && report.conditions().stream().anyMatch(server -> server.state() == ServerCondition.State.WAITING);
             long nextDeadlineMillis = isWaiting ? computeDeadlineMillis() : deadlineMillis;
-            if ((report == null || mayStillStart(report.conditions()))
+            if ((report == null || report.hasAwaitedServer())
                     && context.getLoop().getMonotonicMillis() < nextDeadlineMillis) {
                 context.getLoop().schedule(POLL_INTERVAL, () -> pollServers(query, nextDeadlineMillis, callback));
             } else {

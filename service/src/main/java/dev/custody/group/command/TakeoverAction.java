@@ -11,6 +11,7 @@ import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.GroupAction;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.ServerControl;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
@@ -28,6 +29,7 @@ record TakeoverAction(
         PrimaryContext context,
         GroupMirror mirror,
         StandDowns standDowns,
+        ServerControl servers,
         boolean force,
         @Nullable PlannedCustody planned)
         implements GroupAction {
@@ -85,6 +87,9 @@ record TakeoverAction(
         boolean isStandby = getCustody().current().isStandby();
         boolean wasFollowed = !isStandby && isFollowing(getCustody().peer()) && mirror.isPeerReachable();
         Long snapshotAgeMillis = isStandby ? mirror.findSnapshotAgeMillis(hasPeerAnswered) : null;
+        if (!run.attempt().dryRun()) {
+            servers.recordTakeover(epoch);
+        }
         run.finish(
                 describeResult(epoch, hasPeerAnswered),
                 entry -> new GroupCommand.TakeOver(

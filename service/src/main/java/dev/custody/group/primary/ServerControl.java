@@ -77,6 +77,11 @@ public final class ServerControl {
     /** The activation for which {@link #awaitsRestart} may hold; null once that wait has ended. */
     private @Nullable Long restartWaitEpoch;
 
+    /** The servers that had no process when this region, already active, superseded the peer's newer custody at {@link #takeoverEpoch}. */
+    private List<String> restartedNames = List.of();
+
+    private long takeoverEpoch;
+
     /** {@code state} is {@code WAITING} or {@code BLOCKED}. */
     public record DependencyStatus(ServerCondition.State state, String message) {
         public static final DependencyStatus INITIAL =
@@ -116,6 +121,28 @@ public final class ServerControl {
                 && (!hasManagedServers()
                         || supervisor.listServersNotRunning(context.getGroupId()).stream()
                                 .anyMatch(server -> server.state() == ServerCondition.State.STOPPED));
+    }
+
+    /** Call it before a takeover at {@code epoch} is proposed. An active region's restarts the servers that the peer's newer custody has kept down. */
+    public void recordTakeover(long epoch) {
+        RegionCustody custody = context.getProposed().getCustody();
+        takeoverEpoch = epoch;
+        restartedNames = List.of();
+        if (custody.current().isActive()
+                && custody.getPeerEpoch() > custody.current().epoch()) {
+            List<String> runningNames = supervisor.listRunningServers(context.getGroupId());
+            restartedNames = listServersNotRunning().stream()
+                    .filter(server -> server.state() == ServerCondition.State.CRASHED
+                            || server.state() == ServerCondition.State.STOPPED)
+                    .map(ServerCondition::name)
+                    .filter(name -> !runningNames.contains(name))
+                    .toList();
+        }
+    }
+
+    /** Lists the servers that the takeover at {@code epoch} restarts. It is empty on a later primary. */
+    public List<String> listRestartedServers(long epoch) {
+        return epoch == takeoverEpoch ? restartedNames : List.of();
     }
 
     public void endRestartWait() {
