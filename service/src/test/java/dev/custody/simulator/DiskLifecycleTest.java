@@ -97,6 +97,26 @@ final class DiskLifecycleTest {
         assertThat(north.awaitDetail(GROUP_NAME).backups()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterDiskNeedsForceAfterAFailoverWhileThePeerHasAClientsEntry(boolean isCleared) {
+        var export = ExportName.parseName(GROUP_NAME + "/" + REMOVED_NAME);
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", null, export).writeByte(0))
+                .isNull();
+        removeDisk();
+        pair.awaitMirrored();
+        BackupFixture.completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        if (isCleared) {
+            north.runJob(GROUP_NAME, JobAction.CLEAR_ATTACHMENTS, true, JobTarget.NONE);
+            pair.scheduler.runFor(Duration.ofSeconds(10));
+        }
+
+        CommandResult result = applySpec(south, createSpec(GROUP_NAME, KEPT_NAME, REMOVED_NAME), Map.of())
+                .result();
+
+        assertThat(result.reason()).isEqualTo(isCleared ? null : RefusalReason.CLIENTS_ATTACHED);
+    }
+
     @Test
     void laterDiskNeedsForceAndIsEmptyInBothRegions() {
         removeDisk();

@@ -47,6 +47,20 @@ final class HandoverTargetsTest {
     }
 
     @Test
+    void cancelledTargetsNumberStaysFencedAfterAHandoverToALowerOne() {
+        connectGuest(0, "@1/5");
+        declareHandover(1, 8L);
+        assertThat(migrations.changeServer(CANCEL_HANDOVER, null)).isNull();
+        assertThat(declareHandover(2, 5L)).isNull();
+        GuestConnections target = connectGuest(2, "@1/5");
+
+        assertThat(migrations.changeServer(COMPLETE_HANDOVER, null)).isNull();
+
+        assertThat(connectDisk(1, "@1/8").isAttached()).isFalse();
+        assertThat(target.countWritableDisks()).isEqualTo(2);
+    }
+
+    @Test
     void cancellationSparesAnInstanceNumberThatTheSourceShares() {
         connectGuest(0, "@1/7");
         declareHandover(1, 7L);
@@ -247,6 +261,33 @@ final class HandoverTargetsTest {
 
         assertThat(source.countWritableDisks()).isEqualTo(isCancelled ? 2 : 0);
         assertThat(target.countWritableDisks()).isEqualTo(isCancelled ? 0 : 2);
+    }
+
+    @Test
+    void refusesCancellationOnceTheTargetOfAnExpiredHandoverHasTakenTheDisks() {
+        connectGuest(0, "@1/7");
+        declareHandover(1, 8L);
+        connectGuest(1, "@1/8").closeConnections();
+        pair.scheduler.runFor(Duration.ofMinutes(3));
+
+        assertThat(connectGuest(1, "@1/8").countWritableDisks()).isEqualTo(2);
+
+        assertThat(migrations.changeServer(CANCEL_HANDOVER, null)).contains("already fenced the source");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a disk without a target gets the highest number", withExceptions = AssertionError.class)
+    void migratedGuestReconnectsToItsDiskWithALowerNumber() {
+        connectDisk(0, "@1/5");
+        connectLogDisk(0, "@1/6");
+        declareHandover(1, null);
+        connectDisk(1, "@1/5").closeSocket();
+        connectLogDisk(1, "@1/6").closeSocket();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(connectLogDisk(1, "@1/6").writeByte(0)).isNull();
+
+        assertThat(connectDisk(1, "@1/5").isAttached()).isTrue();
     }
 
     @Test

@@ -113,6 +113,37 @@ final class ReplacedServerTest {
     }
 
     @Test
+    void fencesAReplacedServerFromItsOtherDiskAlthoughItArrivedByAHandover() {
+        connectAndWrite(0, FIRST_HOST, "@1");
+        ClientConnection logDisk = migrateServer(1, SECOND_HOST);
+
+        connectAndWrite(2, "192.0.2.3", "@1");
+
+        assertThat(logDisk.writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    void migratedServerKeepsItsOtherDiskAfterItReconnectsToOne() {
+        connectAndWrite(0, FIRST_HOST, "@1");
+        ClientConnection logDisk = migrateServer(1, SECOND_HOST);
+
+        connectAndWrite(2, SECOND_HOST, "@1");
+
+        assertThat(logDisk.writeByte(0)).isNull();
+    }
+
+    /** The target writes both disks. Returns its connection to the disk {@code log}. */
+    private ClientConnection migrateServer(int nodeIndex, String host) {
+        String nodeName = north.region().listNodes().get(nodeIndex).getName();
+        assertThat(new MigrationFixture(north).changeServer(ServerAction.DECLARE_HANDOVER, nodeName))
+                .isNull();
+        var logDisk = new ClientConnection(north, nodeIndex, host, null, ExportName.parseName(GROUP_NAME + "/log@1"));
+        connectAndWrite(nodeIndex, host, "@1");
+        assertThat(logDisk.writeByte(0)).isNull();
+        return logDisk;
+    }
+
+    @Test
     void tellsTwoServersOfOneAddressApartByTheirCertificates() {
         assertThat(new ClientConnection(north, 0, FIRST_HOST, "CN=a", "@1").writeByte(0))
                 .isNull();
@@ -156,6 +187,17 @@ final class ReplacedServerTest {
         for (int connectionIndex = 0; connectionIndex < 7; connectionIndex++) {
             connectAndWrite(connectionIndex % 3, FIRST_HOST, "@1");
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "its half-open connection looks like a successor", withExceptions = AssertionError.class)
+    void oneServerReconnectsAfterALateWriteAndAHalfOpenConnection() {
+        ClientConnection abandoned = connectAndWrite(0, FIRST_HOST, "@1");
+        connectAndWrite(0, FIRST_HOST, "@1");
+        assertThat(abandoned.writeByte(0)).isNotNull();
+        abandoned.closeSocket();
+
+        connectAndWrite(0, FIRST_HOST, "@1");
     }
 
     @Test

@@ -774,6 +774,80 @@ final class StaleClientsTest {
     }
 
     @Test
+    void writerThatOnlyReadSinceAFailoverIsFencedByASuccessorAfterTheFailback() {
+        failOverAndBackWithReadingClient();
+
+        assertThat(new ClientConnection(north, 1, "192.0.2.2", "@3").writeByte(0))
+                .isNull();
+
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    void writerThatOnlyReadSinceAFailoverFollowsTheFailback() {
+        failOverAndBackWithReadingClient();
+
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
+    }
+
+    @Test
+    void replacedWriterStaysFencedAfterAFailoverAlthoughAnEarlierClearRemovedItsFirstEntry() {
+        attachMirroredClient().closeSocket();
+        new ClientConnection(north, 0, "192.0.2.1", "").readByte(0);
+        north.clearAttachments(GROUP_NAME);
+        assertThat(new ClientConnection(north, 1, "192.0.2.2", "@1").writeByte(0))
+                .isNull();
+        pair.awaitMirrored();
+
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the peer reports no successor with an epoch", withExceptions = AssertionError.class)
+    void serverThatAnInstanceReplacedStaysFencedFromItsOtherDiskAfterAFailover() {
+        ExportName logDisk = ExportName.parseName(GROUP_NAME + "/log");
+        attachMirroredClient();
+        new ClientConnection(north, 0, "192.0.2.1", null, logDisk).readByte(0);
+        assertThat(new GuestConnections(north, north.region().listNodes().get(1), "@1/5").countWritableDisks())
+                .isEqualTo(2);
+        pair.awaitMirrored();
+
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", null, logDisk).writeByte(0))
+                .isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a new primary counts every host as recent", withExceptions = AssertionError.class)
+    void clientOfTheLoserIsFencedAfterAResyncJustAfterAChangeOfPrimary() {
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        south.clearAttachments(GROUP_NAME);
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        pair.findPrimary(north).crash();
+        north.awaitStatus(GROUP_NAME);
+        pair.link.healPartitions();
+        completeJob(north, JobAction.RESYNC, JobTarget.NONE);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    private void failOverAndBackWithReadingClient() {
+        attachMirroredClient().closeSocket();
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        new ClientConnection(south, 0, "192.0.2.1", "").readByte(0);
+        north.clearAttachments(GROUP_NAME);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+    }
+
+    @Test
     void successorWithItsPredecessorsAddressFollowsAFailback() {
         checkFailbackOfSuccessor(false);
     }

@@ -87,12 +87,14 @@ public record DiskRemoval(PrimaryContext context, ServerControl servers, PointCr
                 new StateLimits(context)::checkNewSnapshot);
     }
 
+    /** The peer reports only its clients' hosts, so any of them may have used a disk that was removed there. */
     private boolean mayHaveFormerClient(int diskNumber) {
         GroupState state = context.getProposed();
         List<String> diskNames = getLayout().diskNames();
         return state.getRemovedDisks().mayHaveFormerClient(diskNumber)
                 || (diskNumber < diskNames.size()
-                        && state.getUnguardedWriters().hasWriterOf(diskNames.get(diskNumber)));
+                        && (state.getUnguardedWriters().hasWriterOf(diskNames.get(diskNumber))
+                                || !state.getExternalClients().getPeerHosts().all().isEmpty()));
     }
 
     /** Lists the managed servers that lose a disk, and can still flush to it. An instance on a node that is down is only fenced. */

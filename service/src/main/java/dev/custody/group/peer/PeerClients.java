@@ -131,7 +131,7 @@ final class PeerClients {
         Layout layout = state.getChain().getLayout();
         return layout == null || state.getUnguardedWriters().isEmpty()
                 ? List.of()
-                : state.getExternalClients().listWriters(layout, state.getUnguardedWriters()::containsNetworkWriter);
+                : state.getExternalClients().listWriters(layout, state.getUnguardedWriters());
     }
 
     /** Only a standby learns of new writers. After its takeover, it forgets those whose entries have ended. */

@@ -140,9 +140,10 @@ public final class DiskOwners {
         logIndex = index;
     }
 
+    /** A handover can keep the owner's number, which is then below that of a cancelled handover's target. */
     void claimDisk(GroupCommand.ClaimDisk claim) {
         instanceNumbers.put(claim.diskNumber(), claim.instanceNumber());
-        highestInstanceNumbers.put(claim.diskNumber(), claim.instanceNumber());
+        fenceInstanceNumber(claim.diskNumber(), claim.instanceNumber());
     }
 
     /** No number up to {@code instanceNumber} can claim the disk from now on. Its owner keeps it. */

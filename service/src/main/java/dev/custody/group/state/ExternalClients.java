@@ -1,5 +1,6 @@
 package dev.custody.group.state;
 
+import dev.custody.custody.CustodyRecord;
 import dev.custody.group.rpc.ExternalClient;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.PeerWriter;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,16 +71,24 @@ public final class ExternalClients {
         return peerWriters;
     }
 
-    /** Lists the writers, current and replaced, whose connection IDs satisfy {@code isReported}. */
-    public List<PeerWriter> listWriters(Layout layout, LongPredicate isReported) {
+    /** Lists the writers, current and replaced, whose connection or host has an entry of their disk in {@code entries}. */
+    public List<PeerWriter> listWriters(Layout layout, UnguardedWriters entries) {
         return Stream.concat(writers.values().stream(), replacedWriters.stream())
-                .filter(writer -> isReported.test(writer.connectionId())
-                        && writer.diskNumber() < layout.diskNames().size())
+                .filter(writer -> writer.diskNumber() < layout.diskNames().size()
+                        && (entries.containsNetworkWriter(writer.connectionId())
+                                || hasEntryOfHost(writer, layout, entries)))
                 .map(writer -> new PeerWriter(
                         layout.diskNames().get(writer.diskNumber()),
                         writer.identity(),
                         !writer.equals(writers.get(writer.diskNumber()))))
                 .toList();
+    }
+
+    /** A writer may have reconnected, or followed a failover, and only read since. {@link #listArrivedFencedHosts} has the inherited replaced ones. */
+    private boolean hasEntryOfHost(Writer writer, Layout layout, UnguardedWriters entries) {
+        return (writer.connectionId() != PEER_CONNECTION_ID || writer.equals(writers.get(writer.diskNumber())))
+                && entries.listHostsOfDisk(layout.diskNames().get(writer.diskNumber()), _ -> false).stream()
+                        .anyMatch(writer.toClient()::hasHost);
     }
 
     /** Such a writer may follow its address, but not once another client has written its disk. Its epoch of 0 fences no {@code @EPOCH}. */
@@ -99,16 +107,15 @@ public final class ExternalClients {
         }
     }
 
-    private void recordPeerWriters(List<PeerWriter> reported, @Nullable Layout layout) {
+    private void removeInheritedWriters(List<PeerWriter> reported, Layout layout) {
         for (PeerWriter former : peerWriters) {
-            if (layout != null && reported.stream().noneMatch(former::isSameClient)) {
+            if (reported.stream().noneMatch(former::isSameClient)) {
                 int diskNumber = layout.diskNames().indexOf(former.diskName());
                 removeWriters(writer -> writer.connectionId() == PEER_CONNECTION_ID
                         && writer.diskNumber() == diskNumber
                         && writer.identity().equals(former.identity()));
             }
         }
-        peerWriters = reported;
     }
 
     private void removeWriters(Predicate<Writer> isRemoved) {
@@ -212,6 +219,15 @@ public final class ExternalClients {
                                 : hasSuccessor(replaced) && shareServer(layout, diskNumber, replaced.diskNumber()));
     }
 
+    /** Returns whether a writer that satisfies {@code isOwnWriter} has a successor on another disk than {@code diskNumber}. */
+    boolean isReplacedOnOtherDisk(int diskNumber, Predicate<Writer> isOwnWriter) {
+        return !replacedWriters.isEmpty()
+                && replacedWriters.stream()
+                        .anyMatch(replaced -> replaced.diskNumber() != diskNumber
+                                && isOwnWriter.test(replaced)
+                                && hasSuccessor(replaced));
+    }
+
     /** A successor with the same identity would be fenced too, and one that has sent DISC needs no other disk. */
     private boolean hasSuccessor(Writer replaced) {
         Writer writer = writers.get(replaced.diskNumber());
@@ -250,7 +266,8 @@ public final class ExternalClients {
         }
     }
 
-    void apply(GroupCommand.ExternalClientCommand command, long epoch, @Nullable Layout layout) {
+    void apply(GroupCommand.ExternalClientCommand command, CustodyRecord custody, @Nullable Layout layout) {
+        long epoch = custody.epoch();
         switch (command) {
             case GroupCommand.RecordEpochClient(int diskNumber) -> epochClientDiskNumbers.add(diskNumber);
             case GroupCommand.RecordDiskWriter(int diskNumber, long connectionId, String identity, long timeMillis) -> {
@@ -267,7 +284,13 @@ public final class ExternalClients {
                 addReplacedWriter(new Writer(diskNumber, connectionId, identity, epoch, timeMillis));
             case GroupCommand.RemoveDiskWriter(long connectionId) ->
                 removeWriters(writer -> writer.connectionId() == connectionId);
-            case GroupCommand.RecordPeerWriters(List<PeerWriter> reported) -> recordPeerWriters(reported, layout);
+            case GroupCommand.RecordPeerWriters(List<PeerWriter> reported) -> {
+                // A standby goes on reporting the writers that it had inherited, because the peer has inherited them in turn.
+                if (!custody.isStandby() && layout != null) {
+                    removeInheritedWriters(reported, layout);
+                }
+                peerWriters = reported;
+            }
             case GroupCommand.RecordResumption(long term, boolean needsConfirmation) -> {
                 resumedTerm = term;
                 unconfirmedEpoch = needsConfirmation ? epoch : null;

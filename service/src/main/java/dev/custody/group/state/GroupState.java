@@ -367,7 +367,14 @@ public final class GroupState {
         if (unguardedWriters.refusesWrites(attachment) || (client != null && client.isStale())) {
             return true;
         }
-        return attachment.handoverConnectionId() == null && isClientFenced(attachment.diskNumber(), client);
+        if (attachment.handoverConnectionId() == null) {
+            return isClientFenced(attachment.diskNumber(), client);
+        }
+        // A handover's target can share its identity with a replaced writer, so only its own connections count.
+        return externalClients != null
+                && externalClients.isReplacedOnOtherDisk(
+                        attachment.diskNumber(),
+                        writer -> handovers.sharesCompletion(attachment, writer.diskNumber(), writer.connectionId()));
     }
 
     /** Returns whether {@code client} may be a server that another one has replaced, or that used other content in the peer region. */
@@ -706,7 +713,7 @@ public final class GroupState {
             }
             case GroupCommand.ExternalClientCommand clientCommand -> {
                 externalClients = getExternalClients();
-                externalClients.apply(clientCommand, custody.current().epoch(), chain.getLayout());
+                externalClients.apply(clientCommand, custody.current(), chain.getLayout());
             }
             case GroupCommand.HandoverCommand handoverCommand -> handovers.apply(index, handoverCommand, this);
             case GroupCommand.ClaimDisk claim -> {

@@ -86,6 +86,14 @@ public final class Handovers {
         return target != null && target.connectionId() == connectionId ? target.logIndex() : FENCED_INDEX;
     }
 
+    /** Returns whether {@code connectionId} to {@code diskNumber} is a target of the completed handover that admitted {@code attachment}. */
+    boolean sharesCompletion(Attachment attachment, int diskNumber, long connectionId) {
+        Handover.Target target = completedTargets.get(diskNumber);
+        return target != null
+                && target.connectionId() == connectionId
+                && target.logIndex() == resolveAttachIndex(attachment);
+    }
+
     void apply(long index, GroupCommand.HandoverCommand command, GroupState state) {
         logIndex = index;
         switch (command) {
@@ -140,15 +148,33 @@ public final class Handovers {
         Handover handover = findPendingHandover(claim.diskNumber());
         if (handover != null && !mayBeSource(handover, claim, owners)) {
             recordNewOwner(index, List.of(claim.diskNumber()), owners);
+        } else if (handover == null) {
+            completeExpiredHandover(index, claim, owners);
         }
+    }
+
+    /** The target of an expired handover can still take the disks, and a cancellation can then no longer fence it. */
+    private void completeExpiredHandover(long index, GroupCommand.ClaimDisk claim, DiskOwners owners) {
+        for (Handover handover : listHandovers()) {
+            if (handover.guard() != null
+                    && Objects.equals(handover.guard().instanceNumber(), claim.instanceNumber())
+                    && handover.diskNumbers().contains(claim.diskNumber())
+                    && !ownsOtherDisk(handover, claim, owners)) {
+                logIndex = index;
+                handovers.put(handover.serverName(), handover.endWithPhase(Phase.COMPLETED, ""));
+            }
+        }
+    }
+
+    private static boolean ownsOtherDisk(Handover handover, GroupCommand.ClaimDisk claim, DiskOwners owners) {
+        return handover.diskNumbers().stream()
+                .anyMatch(number -> number != claim.diskNumber() && owners.isOwner(number, claim.instanceNumber()));
     }
 
     private static boolean mayBeSource(Handover handover, GroupCommand.ClaimDisk claim, DiskOwners owners) {
         return handover.guard() != null
                 && (Objects.equals(handover.guard().instanceNumber(), claim.instanceNumber())
-                        || handover.diskNumbers().stream()
-                                .anyMatch(number -> number != claim.diskNumber()
-                                        && owners.isOwner(number, claim.instanceNumber())));
+                        || ownsOtherDisk(handover, claim, owners));
     }
 
     void recordSpecChange(long index, @Nullable Layout previousLayout, @Nullable Layout layout, DiskOwners owners) {
