@@ -8,7 +8,5 @@
   - Max-min shares, in which a small group counts only with its size. Small groups that total half the budget defeat them, and groups that grow one after another could reach several budgets, so the heap would have no bound.
   - More guaranteed points or backups for each group. Every small group gets them too, with the same loss of the bound.
   - A quota for each team. That would work, but a group has no owner, and tokens' patterns overlap. It is a feature.
-- **A related gap.** The dry run of a restore under a new name is `done` on a full shard. The name has no placement, so no shard can be asked, and a dry run must not create one.
-  Its shard follows from a group ID, and its replicas from a plan, which are both chosen only at the placement. Taking the source's shard as an estimate was rejected by reading:
-  it would refuse the dry run of a restore that fits elsewhere.
-- **Test.** `SharedStateBudgetTest`, whose three cases are expected to fail.
+- **A related gap** was in [the dry run of a new group](new-group-dry-run-ignores-state-budget.md).
+- **Test.** `SharedStateBudgetTest`, whose two cases with small groups are expected to fail.

@@ -391,8 +391,11 @@ class OrderedRecoveryTest {
     @Test
     void takeoverByTheOlderSideFailsIfTheServerThatItRestartsKeepsCrashing() {
         crashServerOnOlderSide();
-        hostsByRegion.get("north").values().forEach(host -> host.startListener = host.startListener.andThen(
-                instance -> pair.scheduler.schedule(Duration.ofMillis(500), () -> host.killInstance(instance))));
+        hostsByRegion
+                .get("north")
+                .values()
+                .forEach(host -> host.startListener = host.startListener.andThen(instance ->
+                        pair.scheduler.schedule(Duration.ofMillis(500), () -> host.killInstance(instance))));
 
         assertThat(takeOverInNorth().reason()).isEqualTo(RefusalReason.SERVERS_NOT_RUNNING);
 

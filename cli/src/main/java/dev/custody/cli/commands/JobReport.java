@@ -102,7 +102,10 @@ record JobReport(JobView job) {
     }
 
     String formatOutcomes() {
-        return formatServerWarnings() + formatFenceWarnings() + createOutcomeReport().formatProblems() + formatSummary();
+        return formatServerWarnings()
+                + formatFenceWarnings()
+                + createOutcomeReport().formatProblems()
+                + formatSummary();
     }
 
     private String formatServerWarnings() {

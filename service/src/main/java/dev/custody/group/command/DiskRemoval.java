@@ -94,7 +94,10 @@ public record DiskRemoval(PrimaryContext context, ServerControl servers, PointCr
         return state.getRemovedDisks().mayHaveFormerClient(diskNumber)
                 || (diskNumber < diskNames.size()
                         && (state.getUnguardedWriters().hasWriterOf(diskNames.get(diskNumber))
-                                || !state.getExternalClients().getPeerHosts().all().isEmpty()));
+                                || !state.getExternalClients()
+                                        .getPeerHosts()
+                                        .all()
+                                        .isEmpty()));
     }
 
     /** Lists the managed servers that lose a disk, and can still flush to it. An instance on a node that is down is only fenced. */

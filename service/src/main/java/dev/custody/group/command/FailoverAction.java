@@ -66,7 +66,9 @@ record FailoverAction(PrimaryContext context, GroupMirror mirror, ServerControl 
             return;
         }
         run.finish(
-                CommandResults.createRunning(describeFencedHosts(run) + CommandResults.describeUnstopped(stop.result()), run.getEpoch())
+                CommandResults.createRunning(
+                                describeFencedHosts(run) + CommandResults.describeUnstopped(stop.result()),
+                                run.getEpoch())
                         .withDowntime(stop.durationMillis()),
                 entry -> new GroupCommand.Release(
                         entry,

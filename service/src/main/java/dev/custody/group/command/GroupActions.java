@@ -98,7 +98,8 @@ public final class GroupActions {
 
     public void takeOver(GroupRequest.TakeOver request, Consumer<GroupReply> respond) {
         createRun(request.attempt(), JobAction.TAKEOVER, respond)
-                .runAction(new TakeoverAction(context, mirror, standDowns, servers, request.force(), request.planned()));
+                .runAction(
+                        new TakeoverAction(context, mirror, standDowns, servers, request.force(), request.planned()));
     }
 
     public void release(GroupRequest.Release request, Consumer<GroupReply> respond) {

@@ -74,7 +74,9 @@ public record StateLimits(PrimaryContext context) {
         Refusal refusal = checkNewSpec(spec);
         List<StateBudget.Usage> peerUsages =
                 context.getStateBudget().listPeerUsages(context.getLoop().getMonotonicMillis());
-        return refusal != null ? refusal : checkShardBytes(_ -> StateSize.measureSpec(spec), peerUsages, "{group} in {peer}");
+        return refusal != null
+                ? refusal
+                : checkShardBytes(_ -> StateSize.measureSpec(spec), peerUsages, "{group} in {peer}");
     }
 
     public @Nullable Refusal checkStandDown() {

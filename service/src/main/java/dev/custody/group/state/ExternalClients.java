@@ -285,7 +285,8 @@ public final class ExternalClients {
             case GroupCommand.RemoveDiskWriter(long connectionId) ->
                 removeWriters(writer -> writer.connectionId() == connectionId);
             case GroupCommand.RecordPeerWriters(List<PeerWriter> reported) -> {
-                // A standby goes on reporting the writers that it had inherited, because the peer has inherited them in turn.
+                // A standby goes on reporting the writers that it had inherited, because the peer has inherited them in
+                // turn.
                 if (!custody.isStandby() && layout != null) {
                     removeInheritedWriters(reported, layout);
                 }

@@ -1,0 +1,8 @@
+# A cancellation succeeded after the target had taken the disks
+
+- **Found by** a model tester, with `cancel_succeeds_after_target_claim`.
+- **Symptom.** The target of an expired handover attached again, and fenced the source. `--cancel` then exited with 0, although only the target could write.
+- **Cause.** A claim changed only a pending handover, and the cancellation took the new owner's number for the source's.
+- **Fix.** The target's claim completes an expired handover, so the cancellation is refused.
+- **Cost.** None. No connection is fenced differently.
+- **Test.** `HandoverTargetsTest.refusesCancellationOnceTheTargetOfAnExpiredHandoverHasTakenTheDisks`, seen to fail without the fix.
