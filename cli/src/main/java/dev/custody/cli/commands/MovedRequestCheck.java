@@ -53,10 +53,7 @@ final class MovedRequestCheck {
             JobRunner.Order order,
             Map<String, JobView> previews,
             BiFunction<ApiClient, JobRunner.Order, JobView> submitJob) {
-        // Each region has its own drills.
-        if (order.action() == JobAction.STOP_DRILL
-                || !order.action().getGroups(order.target()).isRole()
-                || previews.size() < 2) {
+        if (!order.action().getGroups(order.target()).isRole() || previews.size() < 2) {
             return;
         }
         previews.forEach((regionName, preview) -> {
@@ -76,9 +73,12 @@ final class MovedRequestCheck {
                     || cluster.getRegion(regionName).findJob(order.requestId()).isPresent()) {
                 return;
             }
-            var newRequest = new JobRunner.Order(
-                    UUID.randomUUID().toString(), order.action(), order.groups(), order.force(), true, order.target());
-            groupNames.removeAll(listGroupNames(submitJob.apply(peer, newRequest)));
+            // A drill has no other side, so one in each region is no sign of a split.
+            if (order.action() != JobAction.STOP_DRILL) {
+                var newRequest = new JobRunner.Order(
+                        UUID.randomUUID().toString(), order.action(), order.groups(), order.force(), true, order.target());
+                groupNames.removeAll(listGroupNames(submitJob.apply(peer, newRequest)));
+            }
             if (!groupNames.isEmpty()) {
                 throw createConflict(order.requestId(), NameLists.abbreviateNames(List.copyOf(groupNames)), peer);
             }

@@ -65,6 +65,28 @@ class MovedRequestTest {
                 .hasSize(isSplit ? 1 : 0);
     }
 
+    /** North has a drill again, or none. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void drillStopDiscardsNoLaterDrillInTheOtherRegion(boolean hasNorthDrill) {
+        JobView.Result row = createResult("orders.drill", Outcome.DONE);
+        JobView northJob = createJob("north", JobAction.STOP_DRILL, null, Map.of(), row);
+        cluster.north.setHandler("/v1/jobs/" + REQUEST_ID, _ -> northJob);
+        cluster.north.setHandler(
+                "/v1/jobs",
+                request -> hasNorthDrill || request.body().required("request_id").asText().equals(REQUEST_ID)
+                        ? northJob
+                        : createJob("north", JobAction.STOP_DRILL, null, Map.of()));
+        cluster.south.setHandler("/v1/jobs/" + REQUEST_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_JOB, "absent"));
+        cluster.south.setHandler("/v1/jobs", _ -> createJob("south", JobAction.STOP_DRILL, null, Map.of(), row));
+
+        FakeCluster.Result result = cluster.runCommand("drill stop orders --yes --request-id", REQUEST_ID);
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.REFUSED);
+        assertThat(cluster.south.listRequests("/v1/jobs"))
+                .allMatch(request -> request.body().required("dry_run").asBoolean());
+    }
+
     @ParameterizedTest
     @CsvSource({"done, 0", "refused, 1"})
     void serverChangeReachesOtherRegionOnlyIfItHasNotActed(String firstOutcome, int expectedRequestCount) {

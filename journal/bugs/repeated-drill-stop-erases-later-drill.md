@@ -1,0 +1,8 @@
+# A repeated `drill stop` erased a later drill
+
+- **Found by** a model tester (`repeated_drill_stop_erases_later_drill`).
+- **Symptom.** The first attempt ran while the active region was down. After a failover, a new drill started there, and the repeat deleted it.
+- **Cause.** `MovedRequestCheck` exempted the command, because each region has its own drills.
+- **Fix.** The repeat is refused if the other region's job has stopped a drill of that name.
+- **Cost.** If both regions had a drill of the group and one missed the first attempt, stopping that one takes a new request ID.
+- **Test.** `MovedRequestTest.drillStopDiscardsNoLaterDrillInTheOtherRegion` failed before the fix.
