@@ -1,11 +1,15 @@
 package dev.custody.cli.commands;
 
+import dev.custody.api.model.GroupList;
+import dev.custody.api.model.GroupView;
 import dev.custody.cli.client.MergedGroup;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.NameLists;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link dev.custody.model.ClientEntries} of one group in one region. */
@@ -33,16 +37,22 @@ record ClientEntryReport(
         return reports;
     }
 
-    static List<String> listStaleGroupNames(List<MergedGroup> groups) {
-        return listReports(groups).stream()
+    static List<String> listStaleGroupNames(List<MergedGroup> groups, Collection<GroupList> drillLists) {
+        Stream<String> groupNames = listReports(groups).stream()
                 .filter(report -> report.stale() != null || report.fenced() != null)
-                .map(ClientEntryReport::group)
-                .distinct()
-                .toList();
+                .map(ClientEntryReport::group);
+        Stream<String> drillNames = drillLists.stream()
+                .flatMap(list -> list.groups().stream())
+                .filter(drill -> drill.status() != null && hasRefusedClients(drill.status().clientEntries()))
+                .map(GroupView::name);
+        return Stream.concat(groupNames, drillNames).distinct().toList();
     }
 
-    static String formatSummary(List<MergedGroup> groups) {
-        List<String> names = listStaleGroupNames(groups);
+    private static boolean hasRefusedClients(@Nullable ClientEntries entries) {
+        return entries != null && (entries.stale() != null || entries.fenced() != null);
+    }
+
+    static String formatSummary(List<String> names) {
         return names.isEmpty()
                 ? ""
                 : "%nStale clients may remain, so some writes are refused in their region: %s%n"

@@ -52,6 +52,10 @@ final class StatusCommand extends ClusterCommand {
                 cluster.restrictToAnsweredRegions(statuses).queryGroups(GroupSelection.ALL);
         GroupTable.reportUnavailableGroups(output, reportFailures(listing.source()));
         List<MergedGroup> groups = listing.groups();
+        RegionResponses<GroupList> drills =
+                cluster.restrictToAnsweredRegions(listing.source()).queryRegions(ApiClient::listDrills);
+        drills.failures().values().forEach(output::printWarning);
+        List<String> staleNames = ClientEntryReport.listStaleGroupNames(groups, drills.responses().values());
         List<ServerProblem> serverProblems = ServerProblem.listProblems(groups);
         List<SplitSummary> splitSides = SplitSummary.summarizeRegions(cluster.listRegionNames(), groups);
         Map<String, @Nullable Long> storedBytes = sumStoredBytes(cluster.listRegionNames(), listing);
@@ -66,7 +70,7 @@ final class StatusCommand extends ClusterCommand {
                         WriteRestrictionReport.listNames(groups, WriteRestriction.ISOLATED),
                         WriteRestrictionReport.mapSuspendedNames(groups),
                         TakeoverLossReport.mapLossSeconds(groups),
-                        ClientEntryReport.listStaleGroupNames(groups),
+                        staleNames,
                         RecoveryPointReport.mapDegradedNames(groups),
                         splitSides,
                         storedBytes),
@@ -80,7 +84,7 @@ final class StatusCommand extends ClusterCommand {
                                         + WriteRestrictionReport.formatSuspensions(groups)
                                         + WriteRestrictionReport.formatLines(groups)
                                         + TakeoverLossReport.formatLines(groups)
-                                        + ClientEntryReport.formatSummary(groups)
+                                        + ClientEntryReport.formatSummary(staleNames)
                                         + RecoveryPointReport.formatLines(groups)
                                         + ServerProblem.formatProblems(serverProblems),
                                 suggestNextStep(statuses, groups)));

@@ -22,6 +22,7 @@ class UnknownStoredBytesTest {
             cluster.setGroups(
                     List.of(createView("orders", CustodyState.ACTIVE, 1, Protection.PROTECTED, 0.0)), List.of());
             cluster.north.setHandler("/v1/status", _ -> Map.of("region", "north"));
+            cluster.north.setHandler("/v1/drills", _ -> Map.of("region", "north", "groups", List.of()));
             cluster.south.close();
 
             JsonNode storedBytes =
