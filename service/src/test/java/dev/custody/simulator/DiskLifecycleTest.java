@@ -293,6 +293,20 @@ final class DiskLifecycleTest {
     }
 
     @Test
+    void restoreNamesTheRemovalOfADiskThatItsBackupHasIncomplete() {
+        startBlockedCopy();
+        String backupId = BackupFixture.completeJob(south, JobAction.RESEED, JobTarget.NONE)
+                .backupId();
+        blockCopies(false);
+        pair.awaitMirrored();
+        BackupFixture.completeJob(south, JobAction.COPY_BACKUP, JobTarget.selectBackup(backupId));
+
+        var result = BackupFixture.completeJob(north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
+
+        assertThat(result.message()).contains("removes server x");
+    }
+
+    @Test
     void keptBranchLacksADiskThatWasBeingCopied() {
         startBlockedCopy();
         ModelDisk kept = openKeptDisk(north, new byte[DISK_BYTES]);

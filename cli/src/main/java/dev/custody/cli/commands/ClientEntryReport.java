@@ -43,7 +43,8 @@ record ClientEntryReport(
                 .map(ClientEntryReport::group);
         Stream<String> drillNames = drillLists.stream()
                 .flatMap(list -> list.groups().stream())
-                .filter(drill -> drill.status() != null && hasRefusedClients(drill.status().clientEntries()))
+                .filter(drill -> drill.status() != null
+                        && hasRefusedClients(drill.status().clientEntries()))
                 .map(GroupView::name);
         return Stream.concat(groupNames, drillNames).distinct().toList();
     }

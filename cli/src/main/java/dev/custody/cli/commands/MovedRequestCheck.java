@@ -76,7 +76,12 @@ final class MovedRequestCheck {
             // A drill has no other side, so one in each region is no sign of a split.
             if (order.action() != JobAction.STOP_DRILL) {
                 var newRequest = new JobRunner.Order(
-                        UUID.randomUUID().toString(), order.action(), order.groups(), order.force(), true, order.target());
+                        UUID.randomUUID().toString(),
+                        order.action(),
+                        order.groups(),
+                        order.force(),
+                        true,
+                        order.target());
                 groupNames.removeAll(listGroupNames(submitJob.apply(peer, newRequest)));
             }
             if (!groupNames.isEmpty()) {

@@ -55,7 +55,8 @@ final class StatusCommand extends ClusterCommand {
         RegionResponses<GroupList> drills =
                 cluster.restrictToAnsweredRegions(listing.source()).queryRegions(ApiClient::listDrills);
         drills.failures().values().forEach(output::printWarning);
-        List<String> staleNames = ClientEntryReport.listStaleGroupNames(groups, drills.responses().values());
+        List<String> staleNames =
+                ClientEntryReport.listStaleGroupNames(groups, drills.responses().values());
         List<ServerProblem> serverProblems = ServerProblem.listProblems(groups);
         List<SplitSummary> splitSides = SplitSummary.summarizeRegions(cluster.listRegionNames(), groups);
         Map<String, @Nullable Long> storedBytes = sumStoredBytes(cluster.listRegionNames(), listing);

@@ -74,7 +74,11 @@ class MovedRequestTest {
         cluster.north.setHandler("/v1/jobs/" + REQUEST_ID, _ -> northJob);
         cluster.north.setHandler(
                 "/v1/jobs",
-                request -> hasNorthDrill || request.body().required("request_id").asText().equals(REQUEST_ID)
+                request -> hasNorthDrill
+                                || request.body()
+                                        .required("request_id")
+                                        .asText()
+                                        .equals(REQUEST_ID)
                         ? northJob
                         : createJob("north", JobAction.STOP_DRILL, null, Map.of()));
         cluster.south.setHandler("/v1/jobs/" + REQUEST_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_JOB, "absent"));

@@ -36,7 +36,7 @@ record RestoreConfirmation(@Nullable String message, boolean isPointSelected) {
         }
         var changes = new RestoreChanges(
                 requireNonNull(context.getProposed().getChain().getLayout()).spec(),
-                backup.layout().spec());
+                backup.label().spec());
         return changes.matchesMessage(message)
                 ? null
                 : context.getRules()

@@ -137,7 +137,7 @@ record RestoreInPlaceAction(
 
         String message = RestoreConfirmation.formatSource(backup)
                 + epoch
-                + new RestoreChanges(layout.spec(), backup.layout().spec()).formatSuffix()
+                + new RestoreChanges(layout.spec(), backup.label().spec()).formatSuffix()
                 + hosts.formatSuffix()
                 + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
                 + BackupLosses.describeLosses(backup)
