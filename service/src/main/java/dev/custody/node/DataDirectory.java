@@ -2,6 +2,7 @@ package dev.custody.node;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.custody.config.Directories;
+import dev.custody.config.InvalidFileException;
 import dev.custody.config.YamlFiles;
 import dev.custody.storage.file.FileVolume;
 import java.io.Closeable;
@@ -15,11 +16,15 @@ import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's data directory, locked against other processes and labelled with the node that owns it. */
 final class DataDirectory implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final int FORMAT_VERSION = 1;
     private static final String IDENTITY_FILE = "identity.json";
+    private static final String IDENTITY_COPY_FILE = "identity-copy.json";
     private static final String LOCK_FILE = ".lock";
 
     /** {@code regionId} is null until the node has first reached its region. */
@@ -32,14 +37,13 @@ final class DataDirectory implements Closeable {
     private final Path path;
     private final FileChannel lockChannel;
     private final FileStore fileStore;
-    private volatile @Nullable UUID boundRegionId;
+    private volatile Identity identity;
 
-    private DataDirectory(Path path, FileChannel lockChannel) throws IOException {
+    private DataDirectory(Path path, FileChannel lockChannel, Identity identity) throws IOException {
         this.path = path;
         this.lockChannel = lockChannel;
+        this.identity = identity;
         fileStore = Files.getFileStore(path);
-        boundRegionId =
-                YamlFiles.read(path.resolve(IDENTITY_FILE), Identity.class).regionId();
     }
 
     /** Throws {@link IllegalArgumentException}, having changed nothing, if the directory is in use or not this node's. */
@@ -57,7 +61,10 @@ final class DataDirectory implements Closeable {
             if (!checkOwner(path, expected)) {
                 YamlFiles.write(path.resolve(IDENTITY_FILE), expected);
             }
-            return new DataDirectory(path, lockChannel);
+            Identity identity = readIdentity(path);
+            repairIdentityFile(path.resolve(IDENTITY_FILE), identity);
+            repairIdentityFile(path.resolve(IDENTITY_COPY_FILE), identity);
+            return new DataDirectory(path, lockChannel, identity);
         } catch (IOException | RuntimeException failure) {
             lockChannel.close();
             throw failure;
@@ -66,23 +73,23 @@ final class DataDirectory implements Closeable {
 
     /** Records the region's ID on first contact. Data of another region with the same name must never be served. */
     void bindToRegion(UUID regionId) {
-        Identity identity = YamlFiles.read(path.resolve(IDENTITY_FILE), Identity.class);
-        if (identity.regionId() == null) {
-            YamlFiles.write(
-                    path.resolve(IDENTITY_FILE),
-                    new Identity(FORMAT_VERSION, identity.node(), identity.region(), regionId));
-            boundRegionId = regionId;
-        } else if (!identity.regionId().equals(regionId)) {
+        UUID boundRegionId = identity.regionId();
+        if (boundRegionId == null) {
+            var boundIdentity = new Identity(FORMAT_VERSION, identity.node(), identity.region(), regionId);
+            YamlFiles.write(path.resolve(IDENTITY_FILE), boundIdentity);
+            YamlFiles.write(path.resolve(IDENTITY_COPY_FILE), boundIdentity);
+            identity = boundIdentity;
+        } else if (!boundRegionId.equals(regionId)) {
             throw createRefusal(
                     path,
                     "belongs to region_id=%s, but zookeeper_members hold region_id=%s; check zookeeper_members and their disks"
-                            .formatted(identity.regionId(), regionId));
+                            .formatted(boundRegionId, regionId));
         }
     }
 
     @Nullable
     UUID findRegionId() {
-        return boundRegionId;
+        return identity.regionId();
     }
 
     Path getPath() {
@@ -133,7 +140,7 @@ final class DataDirectory implements Closeable {
             }
             return false;
         }
-        Identity actual = YamlFiles.read(path.resolve(IDENTITY_FILE), Identity.class);
+        Identity actual = readIdentity(path);
         if (actual.formatVersion() != FORMAT_VERSION) {
             throw createRefusal(
                     path,
@@ -146,6 +153,40 @@ final class DataDirectory implements Closeable {
                             .formatted(actual.node(), actual.region(), expected.node(), expected.region()));
         }
         return true;
+    }
+
+    /** {@link #IDENTITY_FILE} is written first, so it takes precedence over its copy. */
+    private static Identity readIdentity(Path path) {
+        try {
+            return YamlFiles.read(path.resolve(IDENTITY_FILE), Identity.class);
+        } catch (InvalidFileException failure) {
+            try {
+                return YamlFiles.read(path.resolve(IDENTITY_COPY_FILE), Identity.class);
+            } catch (InvalidFileException copyFailure) {
+                throw new InvalidFileException(
+                        "%s; %s; restore either file, or start the node with an empty data_directory"
+                                .formatted(failure.getMessage(), copyFailure.getMessage()),
+                        failure);
+            }
+        }
+    }
+
+    /** A failed write does not prevent the start, because a node must start on a full volume. The next start repeats it. */
+    private static void repairIdentityFile(Path file, Identity identity) {
+        try {
+            if (YamlFiles.read(file, Identity.class).equals(identity)) {
+                return;
+            }
+        } catch (InvalidFileException failure) {
+            if (Files.exists(file)) {
+                LOG.warn("Rewriting an identity file from the other one: {}", failure.getMessage());
+            }
+        }
+        try {
+            YamlFiles.write(file, identity);
+        } catch (UncheckedIOException failure) {
+            LOG.warn("Only one identity file is intact: {}", failure.getMessage());
+        }
     }
 
     private static IllegalArgumentException createRefusal(Path path, String problem) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
@@ -51,6 +52,54 @@ class DataDirectoryTest {
     }
 
     @Test
+    void repairsEitherUnreadableIdentityFileFromTheOther() throws IOException {
+        UUID regionId = new UUID(1, 1);
+        try (DataDirectory directory = DataDirectory.open(path, "n1", "north")) {
+            directory.bindToRegion(regionId);
+        }
+
+        for (String fileName : List.of("identity.json", "identity-copy.json", "identity.json")) {
+            makeUnreadable(fileName);
+
+            assertThatThrownBy(() -> DataDirectory.open(path, "n2", "north")).hasMessageContaining("belongs to node n1");
+            try (DataDirectory directory = DataDirectory.open(path, "n1", "north")) {
+                assertThat(directory.findRegionId()).isEqualTo(regionId);
+            }
+        }
+    }
+
+    @Test
+    void addsTheIdentityCopyToADirectoryOfAnEarlierRelease() throws IOException {
+        DataDirectory.open(path, "n1", "north").close();
+        Files.deleteIfExists(path.resolve("identity-copy.json"));
+
+        DataDirectory.open(path, "n1", "north").close();
+
+        assertThat(path.resolve("identity-copy.json")).hasSameBinaryContentAs(path.resolve("identity.json"));
+    }
+
+    @Test
+    void opensAlthoughTheIdentityCopyCannotBeWritten() throws IOException {
+        DataDirectory.open(path, "n1", "north").close();
+        Files.deleteIfExists(path.resolve("identity-copy.json"));
+        Files.createDirectory(path.resolve("identity-copy.json"));
+
+        try (DataDirectory directory = DataDirectory.open(path, "n1", "north")) {
+            assertThat(directory.findRegionId()).isNull();
+        }
+    }
+
+    @Test
+    void refusesDirectoryWithoutAReadableIdentityFile() throws IOException {
+        DataDirectory.open(path, "n1", "north").close();
+        makeUnreadable("identity.json");
+        makeUnreadable("identity-copy.json");
+
+        assertThatThrownBy(() -> DataDirectory.open(path, "n1", "north"))
+                .hasMessageContainingAll("identity.json: cannot be read", "identity-copy.json: cannot be read");
+    }
+
+    @Test
     void leavesDirectoryWithOtherFilesUntouched() throws IOException {
         Path otherFile = Files.writeString(path.resolve("notes.txt"), "notes");
 
@@ -59,5 +108,11 @@ class DataDirectoryTest {
         try (Stream<Path> files = Files.list(path)) {
             assertThat(files).containsExactly(otherFile);
         }
+    }
+
+    /** A read of a link to a directory fails with an I/O error, and a rename replaces the link. */
+    private void makeUnreadable(String fileName) throws IOException {
+        Files.deleteIfExists(path.resolve(fileName));
+        Files.createSymbolicLink(path.resolve(fileName), Path.of("."));
     }
 }
