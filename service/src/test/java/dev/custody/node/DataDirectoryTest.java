@@ -61,7 +61,8 @@ class DataDirectoryTest {
         for (String fileName : List.of("identity.json", "identity-copy.json", "identity.json")) {
             makeUnreadable(fileName);
 
-            assertThatThrownBy(() -> DataDirectory.open(path, "n2", "north")).hasMessageContaining("belongs to node n1");
+            assertThatThrownBy(() -> DataDirectory.open(path, "n2", "north"))
+                    .hasMessageContaining("belongs to node n1");
             try (DataDirectory directory = DataDirectory.open(path, "n1", "north")) {
                 assertThat(directory.findRegionId()).isEqualTo(regionId);
             }

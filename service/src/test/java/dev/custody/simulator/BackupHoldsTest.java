@@ -55,6 +55,29 @@ class BackupHoldsTest {
     }
 
     @Test
+    void sendsAnUnholdAfterTheLocalCopyIsDeleted() {
+        completeJob(pair.north, JobAction.HOLD_BACKUP, allCopies);
+        pair.cutLink();
+        completeJob(pair.north, JobAction.UNHOLD_BACKUP, allCopies);
+
+        deleteNorthCopyAndHealLink();
+
+        assertThat(findLabel(pair.south, fixture.backupId).held()).isFalse();
+    }
+
+    @Test
+    void sendsAHoldAfterTheLocalCopyIsDeleted() {
+        pair.cutLink();
+        completeJob(pair.north, JobAction.HOLD_BACKUP, allCopies);
+        completeJob(pair.north, JobAction.UNHOLD_BACKUP, fixture.selectBackup());
+
+        deleteNorthCopyAndHealLink();
+
+        assertThat(findLabel(pair.south, fixture.backupId).held()).isTrue();
+        assertNoQuestionsAsked();
+    }
+
+    @Test
     void refusesAHoldAfterARestartThatFollowsItsVoteForADeletion() {
         completeJob(pair.north, JobAction.DELETE_BACKUP, allCopies);
         pair.cutLink();
@@ -67,17 +90,8 @@ class BackupHoldsTest {
     void asksNothingOnceTheRecordsAreConfirmed() {
         sites.forEach(site -> completeJob(site, JobAction.HOLD_BACKUP, allCopies));
         lockBackup(pair.north, Duration.ofDays(30));
-        List<BackupQuestion<?>> questions = new ArrayList<>();
-        pair.link.setDropFilter(message -> {
-            if (message instanceof MirrorMessage.CustodyQuery query) {
-                questions.add(query.question());
-            }
-            return false;
-        });
 
-        fixture.skipTime(Duration.ofHours(2));
-
-        assertThat(questions).isNotEmpty().containsOnlyNulls();
+        assertNoQuestionsAsked();
     }
 
     @Test
@@ -133,6 +147,28 @@ class BackupHoldsTest {
 
         fixture.skipTime(Duration.ofHours(1));
         assertThat(sites).allMatch(site -> findLabel(site, pointId) == null);
+    }
+
+    private void deleteNorthCopyAndHealLink() {
+        completeJob(pair.north, JobAction.DELETE_BACKUP, fixture.selectBackup());
+        assertThat(findLabel(pair.north, fixture.backupId)).isNull();
+        pair.restartRegion(pair.north, _ -> {});
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+    }
+
+    private void assertNoQuestionsAsked() {
+        List<BackupQuestion<?>> questions = new ArrayList<>();
+        pair.link.setDropFilter(message -> {
+            if (message instanceof MirrorMessage.CustodyQuery query) {
+                questions.add(query.question());
+            }
+            return false;
+        });
+
+        fixture.skipTime(Duration.ofHours(2));
+
+        assertThat(questions).isNotEmpty().containsOnlyNulls();
     }
 
     private void lockBackup(Site site, Duration duration) {

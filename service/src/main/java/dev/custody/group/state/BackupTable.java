@@ -89,6 +89,10 @@ public final class BackupTable {
     @Stored("unconfirmedHoldIds")
     private final NavigableSet<String> unconfirmedHoldIds = new TreeSet<>();
 
+    /** By backup ID, the unconfirmed records of removed backups. Null until the first one at feature level 2. */
+    @Stored("removedHoldRecords")
+    private @Nullable Map<String, HoldRecord> removedHoldRecords;
+
     @Stored("holdSourcesByBackupId")
     private final Map<String, HoldSource> holdSourcesByBackupId = new LinkedHashMap<>();
 
@@ -309,9 +313,10 @@ public final class BackupTable {
     }
 
     public Map<String, HoldRecord> listUnconfirmedHoldRecords() {
-        Map<String, HoldRecord> records = new TreeMap<>();
-        unconfirmedHoldIds.forEach(backupId -> records.put(
-                backupId, requireNonNull(backups.get(backupId)).label().holdRecord()));
+        Map<String, HoldRecord> records =
+                removedHoldRecords == null ? new TreeMap<>() : new TreeMap<>(removedHoldRecords);
+        unconfirmedHoldIds.forEach(backupId -> records.merge(
+                backupId, requireNonNull(backups.get(backupId)).label().holdRecord(), HoldRecord::mergeWith));
         return records;
     }
 
@@ -363,6 +368,13 @@ public final class BackupTable {
     private void shareHoldRecord(String backupId, HoldRecord holdRecord) {
         changeHoldRecord(backupId, _ -> holdRecord);
         unconfirmedHoldIds.add(backupId);
+    }
+
+    private void confirmHoldRecord(String backupId) {
+        unconfirmedHoldIds.remove(backupId);
+        if (removedHoldRecords != null) {
+            removedHoldRecords.remove(backupId);
+        }
     }
 
     private void applyHoldRequest(GroupCommand.SetHold hold) {
@@ -471,8 +483,7 @@ public final class BackupTable {
             case GroupCommand.MergeHoldRecord merge -> mergeHoldRecord(merge.backupId(), merge.holdRecord());
             case GroupCommand.ShareHold(String backupId, HoldRecord holdRecord) ->
                 shareHoldRecord(backupId, holdRecord);
-            case GroupCommand.ConfirmHoldRecords(List<String> backupIds) ->
-                backupIds.forEach(unconfirmedHoldIds::remove);
+            case GroupCommand.ConfirmHoldRecords(List<String> backupIds) -> backupIds.forEach(this::confirmHoldRecord);
             case GroupCommand.SetDeletionVote change ->
                 deletionVotesByBackupId.compute(change.backupId(), (_, _) -> change.vote());
             case GroupCommand.ExpirePoints(List<String> backupIds) -> backupIds.forEach(this::removeBackup);
@@ -528,9 +539,12 @@ public final class BackupTable {
 
     private void removeBackup(String backupId) {
         holdSourcesByBackupId.remove(backupId);
-        backups.remove(backupId);
+        StoredBackup backup = backups.remove(backupId);
         retentionMillisByBackupId.remove(backupId);
-        unconfirmedHoldIds.remove(backupId);
+        if (unconfirmedHoldIds.remove(backupId) && backup != null && clock.hasSecondLevel()) {
+            removedHoldRecords = requireNonNullElseGet(removedHoldRecords, TreeMap::new);
+            removedHoldRecords.merge(backupId, backup.label().holdRecord(), HoldRecord::mergeWith);
+        }
         deletionVotesByBackupId.remove(backupId);
         getReaderClaims().removeClaims(backupId);
         forgetPurge(backupId);
