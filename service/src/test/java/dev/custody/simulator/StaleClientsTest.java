@@ -821,7 +821,6 @@ final class StaleClientsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a new primary counts every host as recent", withExceptions = AssertionError.class)
     void clientOfTheLoserIsFencedAfterAResyncJustAfterAChangeOfPrimary() {
         pair.cutLink();
         south.forceTakeover(GROUP_NAME);

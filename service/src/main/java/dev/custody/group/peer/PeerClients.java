@@ -10,6 +10,7 @@ import dev.custody.group.state.UnguardedWriters;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.PeerWriter;
+import dev.custody.mirror.Snapshot;
 import dev.custody.model.FeatureLevels;
 import dev.custody.model.NameLists;
 import java.time.Duration;
@@ -45,6 +46,12 @@ final class PeerClients {
         this.exchangeReports = exchangeReports;
         this.measureAgeMillis = measureAgeMillis;
         this.context = context;
+        // An entry has no time, so those of an earlier primary count as lasting.
+        long firstMillis = context.getLoop().getMonotonicMillis() - RECENT_DURATION.toMillis();
+        context.getCommitted()
+                .getUnguardedWriters()
+                .listClientHosts(Long.MIN_VALUE)
+                .forEach(host -> firstMillisByHost.put(host, firstMillis));
     }
 
     /** Returns {@link PeerReport#unguardedWriters} for a report that is about to be sent. */
@@ -143,11 +150,17 @@ final class PeerClients {
                 ? report.diskWriters()
                 : known.stream()
                         .filter(writer -> report.diskWriters().stream().anyMatch(writer::isSameClient)
-                                || listArrivedHosts().contains(writer.getHost()))
+                                || listArrivedHosts().contains(writer.getHost())
+                                || (lacksLayout(report) && report.clientHosts().contains(writer.getHost())))
                         .toList();
         if (!writers.equals(known)) {
             context.propose(new GroupCommand.RecordPeerWriters(writers));
         }
+    }
+
+    /** A region that is being reseeded cannot name its writers' disks. */
+    private static boolean lacksLayout(PeerReport report) {
+        return report.record().snapshotIds().stream().allMatch(Snapshot.INITIAL.id()::equals);
     }
 
     /** Returns {@link PeerReport#clientHosts} for a report that is about to be sent. */
@@ -187,11 +200,14 @@ final class PeerClients {
     private List<String> listClientHosts() {
         GroupState state = context.getCommitted();
         UnguardedWriters writers = state.getUnguardedWriters();
+        Layout layout = state.getChain().getLayout();
+        // The standby has a deleted group's last writes, but a new group of that name does not.
+        boolean isDeleted = layout != null && layout.spec().describesDeletedGroup();
         return writers.isEmpty()
                 ? List.of()
                 : mergeHosts(
                         writers.listClientHosts(
-                                state.getCustody().current().isStandby()
+                                state.getCustody().current().isStandby() || isDeleted
                                         ? Long.MIN_VALUE
                                         : computeMirroredUntilMillis()),
                         listFencedClientHosts());

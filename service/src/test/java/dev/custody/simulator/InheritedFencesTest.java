@@ -1,0 +1,74 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.BackupFixture.completeJob;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client without an epoch has written in north, and lost its connection there without DISC. */
+final class InheritedFencesTest {
+    private static final String FORMER_HOST = "192.0.2.1";
+    private static final String SUCCESSOR_HOST = "192.0.2.2";
+
+    private final PairFixture pair = new PairFixture();
+    private final Site north = pair.north;
+    private final Site south = pair.south;
+
+    @BeforeEach
+    void writeInNorth() {
+        var client = new ClientConnection(north, 0, FORMER_HOST, "");
+        assertThat(client.writeByte(0)).isNull();
+        client.closeSocket();
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacedWriterStaysFencedThroughAReseedUntilItsEntryIsCleared(boolean isCleared) {
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        assertThat(new ClientConnection(south, 1, SUCCESSOR_HOST, "@2").writeByte(0))
+                .isNull();
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
+        BackupFixture.startJob(north, JobAction.RESEED, JobTarget.NONE);
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        pair.link.setDropFilter(_ -> false);
+        pair.awaitMirrored(south, GROUP_NAME);
+        if (isCleared) {
+            north.clearAttachments(GROUP_NAME);
+        }
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(new ClientConnection(south, 0, FORMER_HOST, "").writeByte(0))
+                .isEqualTo(isCleared ? null : DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    void clientOfADeletedGroupIsFencedFromANewOneInTheOtherRegion() {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        pair.runJob(north, JobAction.DELETE_GROUP);
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(south.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false))
+                        .result()
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+
+        pair.awaitMirrored(south, GROUP_NAME);
+        assertThat(new ClientConnection(south, 0, FORMER_HOST, "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+        assertThat(new ClientConnection(south, 1, SUCCESSOR_HOST, "").writeByte(0))
+                .isNull();
+    }
+}
