@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeMillis the sender's wall clock, which gives the age of the times in {@code timeline}; null without that, and from 0.4.0
  * @param custodyAgeMillis a lower bound on the time since the sender got its custody, if it answers under a confirmed term
  * @param lacksAutoTakeover whether the sender's present spec, which may not be mirrored yet, has no {@code auto_takeover}; false from 0.4.0
+ * @param dampingEpoch the epoch of the last automatic takeover, in either region, that the sender has counted; 0 without one, and from 0.4.0
+ * @param dampingRemainingMillis for how much longer each automatic takeover doubles the period, the oldest first
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,
@@ -72,7 +74,9 @@ public record PeerReport(
         @Wire(501) @Nullable AbortedFailover abortedFailover,
         @Wire(502) @Nullable Long timeMillis,
         @Wire(503) @Nullable Long custodyAgeMillis,
-        @Wire(41) boolean lacksAutoTakeover) {
+        @Wire(41) boolean lacksAutoTakeover,
+        @Wire(42) long dampingEpoch,
+        @Wire(43) List<Long> dampingRemainingMillis) {
     /** Above every RPO. */
     public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
 
@@ -108,6 +112,8 @@ public record PeerReport(
                 abortedFailover,
                 timeMillis,
                 custodyAgeMillis,
-                lacksAutoTakeover);
+                lacksAutoTakeover,
+                dampingEpoch,
+                dampingRemainingMillis);
     }
 }

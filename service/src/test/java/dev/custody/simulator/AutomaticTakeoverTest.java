@@ -142,14 +142,21 @@ final class AutomaticTakeoverTest {
     @Test
     void doublesThePeriodAfterATakeoverOfThePeer() {
         splitAutomatically();
-        pair.runJob(pair.north, JobAction.RESYNC);
-        pair.awaitMirrored(pair.south, GROUP_NAME);
-        pair.scheduler.runFor(Duration.ofSeconds(2));
 
-        cutLinkFor(PERIOD.multipliedBy(2).minusSeconds(1));
-        assertThat(pair.north.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.STANDBY);
-        pair.scheduler.runFor(Duration.ofSeconds(15));
-        assertThat(pair.north.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.ACTIVE);
+        checkNorthPeriodIsDoubledAfterResync();
+    }
+
+    @Test
+    void doublesThePeriodAfterATakeoverOfThePeerThatALaterEpochHasReplaced() {
+        pair.enableAutomaticTakeover(PERIOD);
+        cutLinkFor(PERIOD.multipliedBy(2));
+        long automaticEpoch = pair.south.awaitStatus(GROUP_NAME).epoch();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        assertThat(pair.south.awaitStatus(GROUP_NAME).epoch()).isGreaterThan(automaticEpoch);
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.north, status -> status.protection() == Protection.SPLIT);
+
+        checkNorthPeriodIsDoubledAfterResync();
     }
 
     @Test
@@ -182,6 +189,17 @@ final class AutomaticTakeoverTest {
         assertThat(getSouthState()).isEqualTo(CustodyState.STANDBY);
         pair.scheduler.runFor(Duration.ofSeconds(15));
         assertThat(getSouthState()).isEqualTo(CustodyState.ACTIVE);
+    }
+
+    private void checkNorthPeriodIsDoubledAfterResync() {
+        pair.runJob(pair.north, JobAction.RESYNC);
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        cutLinkFor(PERIOD.multipliedBy(2).minusSeconds(1));
+        assertThat(pair.north.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.STANDBY);
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+        assertThat(pair.north.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.ACTIVE);
     }
 
     private void cutLinkFor(Duration duration) {

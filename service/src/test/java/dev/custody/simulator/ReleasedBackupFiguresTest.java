@@ -150,7 +150,9 @@ final class ReleasedBackupFiguresTest {
                 null,
                 null,
                 null,
-                false);
+                false,
+                0,
+                List.of());
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);
         Delta delta = Delta.identifyBackupCopy(baseId, copyId);

@@ -99,6 +99,11 @@ public final class AutomaticTakeover {
     private void updateDamping(long nowMillis, GroupState state) {
         TakeoverDamping logged = state.getTakeoverDamping();
         TakeoverDamping updated = logged.subtractTime(nowMillis - dampingMillis);
+        PeerReport report = mirror.findPeerReport();
+        if (report != null) {
+            updated =
+                    updated.mergeWithPeer(new TakeoverDamping(report.dampingEpoch(), report.dampingRemainingMillis()));
+        }
         RegionCustody custody = state.getCustody();
         if (custody.splitBrainRisk()) {
             updated = countIfAutomatic(updated, custody.current());

@@ -132,7 +132,9 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                         : null,
                 includesHosts ? context.getLoop().getWallClockMillis() : null,
                 includesHosts ? measureCustodyAgeMillis(state) : null,
-                lacksAutoTakeover());
+                lacksAutoTakeover(),
+                state.getTakeoverDamping().lastEpoch(),
+                state.getTakeoverDamping().remainingMillis());
     }
 
     /** If the history has dropped the activation, the oldest later event understates the age, which can only refuse a stand-down. */

@@ -28,6 +28,20 @@ public record TakeoverDamping(
                 Stream.concat(remainingMillis.stream(), Stream.of(windowMillis)).toList());
     }
 
+    /** Merges only a later {@code lastEpoch}, because the regions would otherwise renew each other's expired entries. */
+    public TakeoverDamping mergeWithPeer(TakeoverDamping peer) {
+        if (peer.lastEpoch <= lastEpoch) {
+            return this;
+        }
+        if (peer.remainingMillis.isEmpty()) {
+            return new TakeoverDamping(peer.lastEpoch, remainingMillis);
+        }
+        // A peer that has lost state may lack this region's entries.
+        return peer.remainingMillis.size() > remainingMillis.size()
+                ? peer
+                : addTakeover(peer.lastEpoch, peer.remainingMillis.getLast());
+    }
+
     public TakeoverDamping subtractTime(long elapsedMillis) {
         return new TakeoverDamping(
                 lastEpoch,
