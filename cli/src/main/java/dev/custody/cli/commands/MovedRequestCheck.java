@@ -17,12 +17,14 @@ import dev.custody.cli.client.JobRunner;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.JobAction;
 import dev.custody.model.NameLists;
+import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -62,7 +64,11 @@ final class MovedRequestCheck {
             if (groupNames.isEmpty()) {
                 return;
             }
-            groupNames.retainAll(peer.findJob(order.requestId()).stream()
+            Optional<JobView> peerJob = peer.findJob(order.requestId());
+            if (order.action() == JobAction.STOP_DRILL && peerJob.isPresent()) {
+                checkDrillStarts(cluster.getRegion(regionName), peerJob.get(), groupNames);
+            }
+            groupNames.retainAll(peerJob.stream()
                     .flatMap(job -> job.results().stream())
                     .filter(result -> result.outcome() == Outcome.DONE
                             || result.outcome() == Outcome.RUNNING
@@ -88,6 +94,24 @@ final class MovedRequestCheck {
                 throw createConflict(order.requestId(), NameLists.abbreviateNames(List.copyOf(groupNames)), peer);
             }
         });
+    }
+
+    /** Refuses to stop any of {@code drillNames} in {@code region} that has started since the other region's {@code job}. */
+    private static void checkDrillStarts(ApiClient region, JobView job, Set<String> drillNames) {
+        if (region.findJob(job.requestId()).isPresent()) {
+            return;
+        }
+        List<String> laterNames = listLaterEvents(region, "start_drill", job).stream()
+                .map(event -> Names.formatDrillName(Names.removeDrillSuffix(requireNonNull(event.group()))))
+                .filter(drillNames::contains)
+                .distinct()
+                .toList();
+        if (!laterNames.isEmpty()) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    "refused (request_id_conflict): request %s has run only in %s, and %s has started since, so nothing was changed. Next, to make the change now: use a new request ID"
+                            .formatted(job.requestId(), job.region(), NameLists.abbreviateNames(laterNames)));
+        }
     }
 
     /**
@@ -126,8 +150,10 @@ final class MovedRequestCheck {
         }
         Set<String> selectedIds = listBackupIds(job, _ -> true);
         Set<String> silentGroupNames = Set.copyOf(BulkBackupCommand.listUnavailableGroups(job));
-        List<String> unholdDetails =
-                order.action() == JobAction.HOLD_BACKUP ? listLaterUnholdDetails(newRegion, job) : List.of();
+        // Only the audit trail distinguishes a copy that was unheld since from one that the hold has not reached.
+        List<String> unholdDetails = order.action() == JobAction.HOLD_BACKUP
+                ? listLaterEvents(newRegion, "unhold_backup", job).stream().map(AuditEvent::detail).toList()
+                : List.of();
         Predicate<BackupView> isLater = copy -> copy.sealTimeMillis() > job.submitTimeMillis()
                 || (!copy.held()
                         && unholdDetails.stream().anyMatch(detail -> detail.startsWith("backup " + copy.id() + " ")))
@@ -171,15 +197,14 @@ final class MovedRequestCheck {
         }
     }
 
-    /** Only the audit trail distinguishes a copy that was unheld since {@code job} from one that its hold has not reached. */
-    private static List<String> listLaterUnholdDetails(ApiClient region, JobView job) {
-        var filters = Map.of("action", "unhold_backup", "since_millis", Long.toString(job.submitTimeMillis()));
-        return new AuditReader(region)
-                .listEvents(filters, Long.MAX_VALUE).stream()
-                        .filter(event -> event.outcome().equals(AuditEvent.DONE)
-                                && !event.actor().equals(AuditEvent.AUTOMATIC_ACTOR))
-                        .map(AuditEvent::detail)
-                        .toList();
+    /** Lists the changes of {@code action} that operators have made to the groups of {@code region} since {@code job}. */
+    private static List<AuditEvent> listLaterEvents(ApiClient region, String action, JobView job) {
+        var filters = Map.of("action", action, "since_millis", Long.toString(job.submitTimeMillis()));
+        return new AuditReader(region).listEvents(filters, Long.MAX_VALUE).stream()
+                .filter(event -> event.group() != null
+                        && ACTED_OUTCOMES.contains(event.outcome())
+                        && !event.actor().equals(AuditEvent.AUTOMATIC_ACTOR))
+                .toList();
     }
 
     private static Set<String> listBackupIds(JobView job, Predicate<JobView.Result> condition) {

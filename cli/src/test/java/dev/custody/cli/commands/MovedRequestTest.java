@@ -83,12 +83,35 @@ class MovedRequestTest {
                         : createJob("north", JobAction.STOP_DRILL, null, Map.of()));
         cluster.south.setHandler("/v1/jobs/" + REQUEST_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_JOB, "absent"));
         cluster.south.setHandler("/v1/jobs", _ -> createJob("south", JobAction.STOP_DRILL, null, Map.of(), row));
+        cluster.south.setHandler("/v1/audit", _ -> new AuditPage("south", List.of(), null));
 
         FakeCluster.Result result = cluster.runCommand("drill stop orders --yes --request-id", REQUEST_ID);
 
         assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.REFUSED);
         assertThat(cluster.south.listRequests("/v1/jobs"))
                 .allMatch(request -> request.body().required("dry_run").asBoolean());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"billing, done, 0", "billing, refused, 1", "mail, done, 1"})
+    void drillStopDiscardsNoDrillThatHasStartedSince(String startedName, String outcome, int expectedJobCount) {
+        JobView northJob =
+                createJob("north", JobAction.STOP_DRILL, null, Map.of(), createResult("orders.drill", Outcome.DONE));
+        JobView southJob =
+                createJob("south", JobAction.STOP_DRILL, null, Map.of(), createResult("billing.drill", Outcome.DONE));
+        var start = new AuditEvent("1", Long.MAX_VALUE, "ann", "start_drill", "later", startedName, outcome, "");
+        cluster.north.setHandler("/v1/jobs/" + REQUEST_ID, _ -> northJob);
+        cluster.north.setHandler("/v1/jobs", _ -> northJob);
+        cluster.south.setHandler("/v1/jobs/" + REQUEST_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_JOB, "absent"));
+        cluster.south.setHandler("/v1/jobs", _ -> southJob);
+        cluster.south.setHandler("/v1/audit", _ -> new AuditPage("south", List.of(start), null));
+
+        FakeCluster.Result result = cluster.runCommand("drill stop --all --yes --request-id", REQUEST_ID);
+
+        assertThat(cluster.south.listRequests("/v1/jobs"))
+                .filteredOn(request -> !request.body().required("dry_run").asBoolean())
+                .as(result.stderr())
+                .hasSize(expectedJobCount);
     }
 
     @ParameterizedTest
