@@ -805,7 +805,6 @@ final class StaleClientsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the peer reports no successor with an epoch", withExceptions = AssertionError.class)
     void serverThatAnInstanceReplacedStaysFencedFromItsOtherDiskAfterAFailover() {
         ExportName logDisk = ExportName.parseName(GROUP_NAME + "/log");
         attachMirroredClient();

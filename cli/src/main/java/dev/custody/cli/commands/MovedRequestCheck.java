@@ -152,7 +152,9 @@ final class MovedRequestCheck {
         Set<String> silentGroupNames = Set.copyOf(BulkBackupCommand.listUnavailableGroups(job));
         // Only the audit trail distinguishes a copy that was unheld since from one that the hold has not reached.
         List<String> unholdDetails = order.action() == JobAction.HOLD_BACKUP
-                ? listLaterEvents(newRegion, "unhold_backup", job).stream().map(AuditEvent::detail).toList()
+                ? listLaterEvents(newRegion, "unhold_backup", job).stream()
+                        .map(AuditEvent::detail)
+                        .toList()
                 : List.of();
         Predicate<BackupView> isLater = copy -> copy.sealTimeMillis() > job.submitTimeMillis()
                 || (!copy.held()
@@ -200,11 +202,12 @@ final class MovedRequestCheck {
     /** Lists the changes of {@code action} that operators have made to the groups of {@code region} since {@code job}. */
     private static List<AuditEvent> listLaterEvents(ApiClient region, String action, JobView job) {
         var filters = Map.of("action", action, "since_millis", Long.toString(job.submitTimeMillis()));
-        return new AuditReader(region).listEvents(filters, Long.MAX_VALUE).stream()
-                .filter(event -> event.group() != null
-                        && ACTED_OUTCOMES.contains(event.outcome())
-                        && !event.actor().equals(AuditEvent.AUTOMATIC_ACTOR))
-                .toList();
+        return new AuditReader(region)
+                .listEvents(filters, Long.MAX_VALUE).stream()
+                        .filter(event -> event.group() != null
+                                && ACTED_OUTCOMES.contains(event.outcome())
+                                && !event.actor().equals(AuditEvent.AUTOMATIC_ACTOR))
+                        .toList();
     }
 
     private static Set<String> listBackupIds(JobView job, Predicate<JobView.Result> condition) {

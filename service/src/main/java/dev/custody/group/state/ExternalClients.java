@@ -77,11 +77,28 @@ public final class ExternalClients {
                 .filter(writer -> writer.diskNumber() < layout.diskNames().size()
                         && (entries.containsNetworkWriter(writer.connectionId())
                                 || hasEntryOfHost(writer, layout, entries)))
-                .map(writer -> new PeerWriter(
-                        layout.diskNames().get(writer.diskNumber()),
-                        writer.identity(),
-                        !writer.equals(writers.get(writer.diskNumber()))))
+                .flatMap(writer -> Stream.concat(
+                        Stream.of(new PeerWriter(
+                                layout.diskNames().get(writer.diskNumber()),
+                                writer.identity(),
+                                !writer.equals(writers.get(writer.diskNumber())))),
+                        streamOtherFencedDisks(writer, layout, entries)
+                                .map(diskName -> new PeerWriter(diskName, writer.identity(), true))))
+                .distinct()
                 .toList();
+    }
+
+    /** The peer learns of no successor with {@code @EPOCH}, so a replaced writer counts as replaced on all its server's disks. */
+    private Stream<String> streamOtherFencedDisks(Writer writer, Layout layout, UnguardedWriters entries) {
+        if (writer.equals(writers.get(writer.diskNumber()))) {
+            return Stream.empty();
+        }
+        String writtenName = layout.diskNames().get(writer.diskNumber());
+        return layout.spec().servers().stream()
+                .filter(server -> server.listDiskNames().contains(writtenName))
+                .flatMap(server -> server.listDiskNames().stream())
+                .filter(name -> !name.equals(writtenName)
+                        && entries.listHostsOfDisk(name, _ -> false).stream().anyMatch(writer.toClient()::hasHost));
     }
 
     /** A writer may have reconnected, or followed a failover, and only read since. {@link #listArrivedFencedHosts} has the inherited replaced ones. */
