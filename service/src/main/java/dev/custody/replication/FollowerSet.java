@@ -431,7 +431,7 @@ final class FollowerSet {
     }
 
     private @Nullable Placement planPlacement(Placement placement, boolean mayAdmitJoiners) {
-        List<String> unreadNames = unreadCopies.planStoredNodes();
+        List<String> unreadNames = unreadCopies.planStoredNodes(hasUndamagedMember());
         if (!unreadNames.equals(placement.recovery().listUnreadNodes())) {
             // A wiped node that remained a former replica would be recorded again.
             return placement

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * A primary's record of the copies that a move would delete, although their nodes were absent or could not read a lost block, and
- * may have its only intact copy. The placement names those nodes, because a restart forgets the lost blocks.
+ * may have the only intact copy of that block or of a damaged range. The placement names those nodes, because a restart forgets the lost blocks.
  */
 final class UnreadCopies {
     private final ReplicationContext context;
@@ -43,8 +43,8 @@ final class UnreadCopies {
     }
 
     /** Returns the nodes that the next placement should name. A node that was removed or wiped has nothing to supply. */
-    List<String> planStoredNodes() {
-        List<String> nodeNames = Stream.concat(listNodes().stream(), listAbsentNodes().stream())
+    List<String> planStoredNodes(boolean hasUndamagedMember) {
+        List<String> nodeNames = Stream.concat(listNodes().stream(), listAbsentNodes(hasUndamagedMember).stream())
                 .distinct()
                 .toList();
         if (nodeNames.isEmpty() || context.catalog().getFeatureLevel() < FeatureLevels.SECOND) {
@@ -61,11 +61,14 @@ final class UnreadCopies {
     }
 
     /**
-     * Lists the former replicas that are no running members, if there is a lost block. A block counts as lost without their answers.
-     * A kept copy is never deleted automatically, and needs no record.
+     * Lists the former replicas that are no running members, if there is a lost block or no undamaged member. A block counts as
+     * lost without their answers. A kept copy is never deleted automatically, and needs no record. Nor does the source of a requested
+     * rebuild, for which the move waits ({@link FollowerSet#awaitsIntactSource}).
      */
-    private List<String> listAbsentNodes() {
-        if (getLostBlocks().isEmpty()) {
+    private List<String> listAbsentNodes(boolean hasUndamagedMember) {
+        LocalCopy copy = replica.getCopy();
+        boolean mayLackRanges = copy.isDamaged() && !copy.isRebuildRequested() && !hasUndamagedMember;
+        if (getLostBlocks().isEmpty() && !mayLackRanges) {
             return List.of();
         }
         Placement placement = replica.getPlacement();

@@ -525,6 +525,88 @@ class RepairTest extends GroupFixture {
         runForSeconds(120);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacementOfStoppedNodeKeepsTheOnlyIntactCopyOfARange(boolean isRestarted) {
+        replaceOnlyHolderOfIntactRange();
+        if (isRestarted) {
+            cutPower("n1", "n2", "n4");
+            startNodes("n1", "n2", "n4");
+            runForSeconds(60);
+        }
+
+        startNodes("n3");
+        runForSeconds(180);
+
+        for (String name : List.of("n1", "n2", "n4")) {
+            assertFalse(listReadResults(name).contains(UNREADABLE), name);
+        }
+        assertEquals(List.of("n1", "n2", "n4"), getPlacement().listHolders());
+        assertFalse(region.getNode("n3").storesGroup(groupId));
+        region.commitWrites(groupId, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacedNodeIsNotAwaitedOnceItCannotSupplyADamagedRange(boolean isWiped) {
+        replaceOnlyHolderOfIntactRange();
+        assertEquals(List.of("n3"), getPlacement().recovery().listUnreadNodes());
+
+        if (isWiped) {
+            region.getNode("n3").replaceVolume(new InMemoryVolume());
+            startNodes("n3");
+        } else {
+            region.getCatalog().forgetNode("n3");
+        }
+        runForSeconds(120);
+
+        assertEquals(List.of("n1", "n2", "n4"), getPlacement().listHolders());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacedNodeIsNotAwaitedIfOnlyThePrimaryIsDamaged(boolean isRebuildRequested) {
+        runForSeconds(30);
+        cutPower("n3", "n4");
+        region.commitWrites(groupId, 1);
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
+        runForSeconds(10);
+        // The absence of n2 prevents an immediate handover.
+        cutPower("n2");
+        runForSeconds(10);
+        if (isRebuildRequested) {
+            region.getNode("n1").getStore().openGroup(groupId).requestRebuild(new RebuildRequestException(1));
+        } else {
+            zeroChecksumPage("n1");
+            assertFalse(region.getNode("n1").findStateMachine(groupId).verifyBlocks());
+        }
+        runForSeconds(30);
+
+        startNodes("n2", "n4");
+        runForSeconds(120);
+
+        assertEquals(List.of("n1", "n2", "n4"), getPlacement().listHolders());
+        assertEquals(List.of(), getPrimaryLog().listDamagedNodes());
+        assertTrue(region.hasConverged(groupId));
+    }
+
+    /** Zeroes the first checksum page on n1 and n2 while n3 is down, and replaces n3 with n4. */
+    private void replaceOnlyHolderOfIntactRange() {
+        runForSeconds(30);
+        cutPower("n3");
+        region.commitWrites(groupId, 1);
+        Stream.of("n1", "n2").forEach(this::zeroChecksumPage);
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
+        runForSeconds(120);
+        assertEquals(List.of("n1", "n2", "n4"), listInSyncNames());
+        assertTrue(listReadResults("n4").contains(UNREADABLE));
+    }
+
+    private void zeroChecksumPage(String nodeName) {
+        ReplicaNode node = region.getNode(nodeName);
+        node.getVolume().write(findFileName(node, FileKind.BASE_CHECKSUMS), 0, ByteBuffer.allocate(4096));
+    }
+
     @Test
     void moveEndsOnceTheMembersWithAnUnreadableBlockAreStopped() {
         rebuildEmptyReplicaWithoutReadableSector();
