@@ -276,6 +276,21 @@ final class HandoverTargetsTest {
     }
 
     @Test
+    void targetOfAnExpiredHandoverTakesAllDisksWithItsFirst() {
+        connectDisk(0, "@1/7");
+        ClientConnection sourceLogDisk = connectLogDisk(0, "@1/7");
+        declareHandover(1, 8L);
+        connectGuest(1, "@1/8").closeConnections();
+        pair.scheduler.runFor(Duration.ofMinutes(3));
+        assertThat(sourceLogDisk.writeByte(0)).isNull();
+
+        assertThat(connectDisk(1, "@1/8").writeByte(0)).isNull();
+
+        assertThat(sourceLogDisk.writeByte(0)).isNotNull();
+        assertThat(connectLogDisk(1, "@1/8").writeByte(0)).isNull();
+    }
+
+    @Test
     @ExpectedToFail(value = "a disk without a target gets the highest number", withExceptions = AssertionError.class)
     void migratedGuestReconnectsToItsDiskWithALowerNumber() {
         connectDisk(0, "@1/5");

@@ -4,6 +4,7 @@ import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage;
@@ -16,11 +17,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client without an epoch has written in north, and lost its connection there without DISC. */
 final class InheritedFencesTest {
     private static final String FORMER_HOST = "192.0.2.1";
     private static final String SUCCESSOR_HOST = "192.0.2.2";
+    private static final String TOOL_HOST = "192.0.2.3";
 
     private final PairFixture pair = new PairFixture();
     private final Site north = pair.north;
@@ -53,6 +56,52 @@ final class InheritedFencesTest {
 
         assertThat(new ClientConnection(south, 0, FORMER_HOST, "").writeByte(0))
                 .isEqualTo(isCleared ? null : DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    void writerOfADiskThatItHasNotAttachedSinceAFailoverIsFencedAfterTheFailback() {
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        ExportName logDisk = ExportName.parseName(GROUP_NAME + "/log");
+        assertThat(new ClientConnection(south, 0, FORMER_HOST, null, logDisk).writeByte(0)).isNull();
+        failBack();
+
+        assertThat(new ClientConnection(north, 1, SUCCESSOR_HOST, "@3").writeByte(0)).isNull();
+
+        assertThat(new ClientConnection(north, 0, FORMER_HOST, "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    void readerDoesNotMakeThePeerInheritAWriterWithAnEpoch() {
+        north.clearAttachments(GROUP_NAME);
+        assertThat(new ClientConnection(north, 0, TOOL_HOST, "@1").writeByte(0)).isNull();
+        new ClientConnection(north, 0, TOOL_HOST, "").readByte(0);
+        pair.awaitMirrored();
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+
+        assertThat(new ClientConnection(south, 1, SUCCESSOR_HOST, "@2").writeByte(0)).isNull();
+
+        assertThat(south.awaitStatus(GROUP_NAME).clientEntries().fenced()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the standby's entry keeps the inherited writer", withExceptions = AssertionError.class)
+    void writerThatHasSentDisconnectAfterAFailbackCanReturn() {
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        new ClientConnection(south, 0, FORMER_HOST, "").readByte(0);
+        failBack();
+        new ClientConnection(north, 0, FORMER_HOST, "").sendDisconnect();
+        var successor = new ClientConnection(north, 1, SUCCESSOR_HOST, "");
+        assertThat(successor.writeByte(0)).isNull();
+        successor.sendDisconnect();
+
+        assertThat(new ClientConnection(north, 0, FORMER_HOST, "").writeByte(0)).isNull();
+    }
+
+    private void failBack() {
+        north.clearAttachments(GROUP_NAME);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
+        pair.scheduler.runFor(Duration.ofMinutes(1));
     }
 
     @Test

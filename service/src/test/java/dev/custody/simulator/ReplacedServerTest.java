@@ -123,6 +123,18 @@ final class ReplacedServerTest {
     }
 
     @Test
+    @ExpectedToFail(value = "only the handover's own connections count", withExceptions = AssertionError.class)
+    void fencesAMigratedServerFromItsOtherDiskAfterItHasReconnectedToOne() {
+        connectAndWrite(0, FIRST_HOST, "@1");
+        ClientConnection logDisk = migrateServer(1, SECOND_HOST);
+        connectAndWrite(2, SECOND_HOST, "@1");
+
+        connectAndWrite(2, "192.0.2.3", "@1");
+
+        assertThat(logDisk.writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
     void migratedServerKeepsItsOtherDiskAfterItReconnectsToOne() {
         connectAndWrite(0, FIRST_HOST, "@1");
         ClientConnection logDisk = migrateServer(1, SECOND_HOST);

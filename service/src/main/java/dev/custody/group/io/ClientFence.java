@@ -35,7 +35,7 @@ record ClientFence(PrimaryContext context) {
         ExternalClient client = attachment.client();
         if (client == null || client.identity() == null) {
             if (getClients().findWriter(diskNumber) != null) {
-                context.propose(new GroupCommand.RecordDiskWriter(diskNumber, 0, null, 0));
+                context.propose(new GroupCommand.RecordDiskWriter(diskNumber, 0, null, 0, false));
             }
         } else if (!getClients().isWriter(diskNumber, client.connectionId())
                 && context.hasFeatureLevel(FeatureLevels.SECOND)) {
@@ -43,7 +43,8 @@ record ClientFence(PrimaryContext context) {
                     diskNumber,
                     client.connectionId(),
                     client.identity(),
-                    context.getLoop().getWallClockMillis()));
+                    context.getLoop().getWallClockMillis(),
+                    client.epoch() != null));
         }
         // A client that attached below feature level 2 has no such entry yet.
         if (client != null

@@ -31,7 +31,8 @@ public final class ExternalClients {
             @Stored("connectionId") long connectionId,
             @Stored("identity") String identity,
             @Stored("epoch") long epoch,
-            @Stored("timeMillis") long timeMillis) {
+            @Stored("timeMillis") long timeMillis,
+            @Stored("hasEpoch") boolean hasEpoch) {
         public ExternalClient toClient() {
             return new ExternalClient(connectionId, identity, epoch, false, null);
         }
@@ -71,7 +72,7 @@ public final class ExternalClients {
         return peerWriters;
     }
 
-    /** Lists the writers, current and replaced, whose connection or host has an entry of their disk in {@code entries}. */
+    /** Lists the writers, current and replaced, whose connection has an entry, or whose host has one for their server, in {@code entries}. */
     public List<PeerWriter> listWriters(Layout layout, UnguardedWriters entries) {
         return Stream.concat(writers.values().stream(), replacedWriters.stream())
                 .filter(writer -> writer.diskNumber() < layout.diskNames().size()
@@ -82,30 +83,31 @@ public final class ExternalClients {
                                 layout.diskNames().get(writer.diskNumber()),
                                 writer.identity(),
                                 !writer.equals(writers.get(writer.diskNumber())))),
-                        streamOtherFencedDisks(writer, layout, entries)
+                        streamFencedDisks(writer, layout, entries)
                                 .map(diskName -> new PeerWriter(diskName, writer.identity(), true))))
                 .distinct()
                 .toList();
     }
 
     /** The peer learns of no successor with {@code @EPOCH}, so a replaced writer counts as replaced on all its server's disks. */
-    private Stream<String> streamOtherFencedDisks(Writer writer, Layout layout, UnguardedWriters entries) {
-        if (writer.equals(writers.get(writer.diskNumber()))) {
-            return Stream.empty();
-        }
-        String writtenName = layout.diskNames().get(writer.diskNumber());
-        return layout.spec().servers().stream()
-                .filter(server -> server.listDiskNames().contains(writtenName))
-                .flatMap(server -> server.listDiskNames().stream())
-                .filter(name -> !name.equals(writtenName)
-                        && entries.listHostsOfDisk(name, _ -> false).stream().anyMatch(writer.toClient()::hasHost));
+    private Stream<String> streamFencedDisks(Writer writer, Layout layout, UnguardedWriters entries) {
+        return writer.equals(writers.get(writer.diskNumber())) ? Stream.empty() : streamAttachedDisks(writer, layout, entries);
     }
 
     /** A writer may have reconnected, or followed a failover, and only read since. {@link #listArrivedFencedHosts} has the inherited replaced ones. */
     private boolean hasEntryOfHost(Writer writer, Layout layout, UnguardedWriters entries) {
-        return (writer.connectionId() != PEER_CONNECTION_ID || writer.equals(writers.get(writer.diskNumber())))
-                && entries.listHostsOfDisk(layout.diskNames().get(writer.diskNumber()), _ -> false).stream()
-                        .anyMatch(writer.toClient()::hasHost);
+        return !writer.hasEpoch()
+                && (writer.connectionId() != PEER_CONNECTION_ID || writer.equals(writers.get(writer.diskNumber())))
+                && streamAttachedDisks(writer, layout, entries).findAny().isPresent();
+    }
+
+    /** Returns the disks of the writer's server for which its host has an entry. */
+    private static Stream<String> streamAttachedDisks(Writer writer, Layout layout, UnguardedWriters entries) {
+        String writtenName = layout.diskNames().get(writer.diskNumber());
+        return layout.spec().servers().stream()
+                .filter(server -> server.listDiskNames().contains(writtenName))
+                .flatMap(server -> server.listDiskNames().stream())
+                .filter(name -> entries.listHostsOfDisk(name, _ -> false).stream().anyMatch(writer.toClient()::hasHost));
     }
 
     /** Such a writer may follow its address, but not once another client has written its disk. Its epoch of 0 fences no {@code @EPOCH}. */
@@ -115,7 +117,7 @@ public final class ExternalClients {
             if (diskNumber < 0) {
                 continue;
             }
-            var writer = new Writer(diskNumber, PEER_CONNECTION_ID, peerWriter.identity(), 0, 0);
+            var writer = new Writer(diskNumber, PEER_CONNECTION_ID, peerWriter.identity(), 0, 0, false);
             if (peerWriter.isReplaced()) {
                 addReplacedWriter(writer);
             } else {
@@ -287,18 +289,18 @@ public final class ExternalClients {
         long epoch = custody.epoch();
         switch (command) {
             case GroupCommand.RecordEpochClient(int diskNumber) -> epochClientDiskNumbers.add(diskNumber);
-            case GroupCommand.RecordDiskWriter(int diskNumber, long connectionId, String identity, long timeMillis) -> {
+            case GroupCommand.RecordDiskWriter(int diskNumber, long connectionId, String identity, long timeMillis, boolean hasEpoch) -> {
                 Writer previous = writers.remove(diskNumber);
                 if (previous != null) {
                     addReplacedWriter(previous);
                 }
                 if (identity != null) {
                     removeReplacedWriter(diskNumber, identity);
-                    writers.put(diskNumber, new Writer(diskNumber, connectionId, identity, epoch, timeMillis));
+                    writers.put(diskNumber, new Writer(diskNumber, connectionId, identity, epoch, timeMillis, hasEpoch));
                 }
             }
             case GroupCommand.RecordRivalWriter(int diskNumber, long connectionId, String identity, long timeMillis) ->
-                addReplacedWriter(new Writer(diskNumber, connectionId, identity, epoch, timeMillis));
+                addReplacedWriter(new Writer(diskNumber, connectionId, identity, epoch, timeMillis, false));
             case GroupCommand.RemoveDiskWriter(long connectionId) ->
                 removeWriters(writer -> writer.connectionId() == connectionId);
             case GroupCommand.RecordPeerWriters(List<PeerWriter> reported) -> {

@@ -145,7 +145,8 @@ public sealed interface GroupCommand {
             @Stored("diskNumber") int diskNumber,
             @Stored("connectionId") long connectionId,
             @Stored("identity") @Nullable String identity,
-            @Stored("timeMillis") long timeMillis)
+            @Stored("timeMillis") long timeMillis,
+            @Stored("hasEpoch") boolean hasEpoch)
             implements ExternalClientCommand {}
 
     /** A second server has the identity of the disk's writer. {@code connectionId} is that of the second one. */

@@ -161,6 +161,7 @@ public final class Handovers {
                     && handover.diskNumbers().contains(claim.diskNumber())
                     && !ownsOtherDisk(handover, claim, owners)) {
                 logIndex = index;
+                claimRemainingDisks(handover, claim.instanceNumber(), owners);
                 handovers.put(handover.serverName(), handover.endWithPhase(Phase.COMPLETED, ""));
             }
         }
