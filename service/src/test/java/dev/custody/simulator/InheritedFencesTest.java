@@ -62,10 +62,12 @@ final class InheritedFencesTest {
     void writerOfADiskThatItHasNotAttachedSinceAFailoverIsFencedAfterTheFailback() {
         completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
         ExportName logDisk = ExportName.parseName(GROUP_NAME + "/log");
-        assertThat(new ClientConnection(south, 0, FORMER_HOST, null, logDisk).writeByte(0)).isNull();
+        assertThat(new ClientConnection(south, 0, FORMER_HOST, null, logDisk).writeByte(0))
+                .isNull();
         failBack();
 
-        assertThat(new ClientConnection(north, 1, SUCCESSOR_HOST, "@3").writeByte(0)).isNull();
+        assertThat(new ClientConnection(north, 1, SUCCESSOR_HOST, "@3").writeByte(0))
+                .isNull();
 
         assertThat(new ClientConnection(north, 0, FORMER_HOST, "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
     }
@@ -78,7 +80,8 @@ final class InheritedFencesTest {
         pair.awaitMirrored();
         completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
 
-        assertThat(new ClientConnection(south, 1, SUCCESSOR_HOST, "@2").writeByte(0)).isNull();
+        assertThat(new ClientConnection(south, 1, SUCCESSOR_HOST, "@2").writeByte(0))
+                .isNull();
 
         assertThat(south.awaitStatus(GROUP_NAME).clientEntries().fenced()).isNull();
     }

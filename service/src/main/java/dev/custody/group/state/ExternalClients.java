@@ -91,7 +91,9 @@ public final class ExternalClients {
 
     /** The peer learns of no successor with {@code @EPOCH}, so a replaced writer counts as replaced on all its server's disks. */
     private Stream<String> streamFencedDisks(Writer writer, Layout layout, UnguardedWriters entries) {
-        return writer.equals(writers.get(writer.diskNumber())) ? Stream.empty() : streamAttachedDisks(writer, layout, entries);
+        return writer.equals(writers.get(writer.diskNumber()))
+                ? Stream.empty()
+                : streamAttachedDisks(writer, layout, entries);
     }
 
     /** A writer may have reconnected, or followed a failover, and only read since. {@link #listArrivedFencedHosts} has the inherited replaced ones. */
@@ -107,7 +109,8 @@ public final class ExternalClients {
         return layout.spec().servers().stream()
                 .filter(server -> server.listDiskNames().contains(writtenName))
                 .flatMap(server -> server.listDiskNames().stream())
-                .filter(name -> entries.listHostsOfDisk(name, _ -> false).stream().anyMatch(writer.toClient()::hasHost));
+                .filter(name ->
+                        entries.listHostsOfDisk(name, _ -> false).stream().anyMatch(writer.toClient()::hasHost));
     }
 
     /** Such a writer may follow its address, but not once another client has written its disk. Its epoch of 0 fences no {@code @EPOCH}. */
@@ -289,14 +292,20 @@ public final class ExternalClients {
         long epoch = custody.epoch();
         switch (command) {
             case GroupCommand.RecordEpochClient(int diskNumber) -> epochClientDiskNumbers.add(diskNumber);
-            case GroupCommand.RecordDiskWriter(int diskNumber, long connectionId, String identity, long timeMillis, boolean hasEpoch) -> {
+            case GroupCommand.RecordDiskWriter(
+                    int diskNumber,
+                    long connectionId,
+                    String identity,
+                    long timeMillis,
+                    boolean hasEpoch) -> {
                 Writer previous = writers.remove(diskNumber);
                 if (previous != null) {
                     addReplacedWriter(previous);
                 }
                 if (identity != null) {
                     removeReplacedWriter(diskNumber, identity);
-                    writers.put(diskNumber, new Writer(diskNumber, connectionId, identity, epoch, timeMillis, hasEpoch));
+                    writers.put(
+                            diskNumber, new Writer(diskNumber, connectionId, identity, epoch, timeMillis, hasEpoch));
                 }
             }
             case GroupCommand.RecordRivalWriter(int diskNumber, long connectionId, String identity, long timeMillis) ->
