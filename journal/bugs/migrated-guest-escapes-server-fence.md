@@ -5,6 +5,6 @@
 - **Cause.** A handover's target was exempt from the fence on replaced writers for the life of its connection.
 - **Fix.** It is refused once another connection of the same handover has been replaced by another identity.
 - **Rejected.** Ending the exemption at the completion would fence a guest for a replaced writer that merely shares its identity.
-- **Still open.** If the guest had reconnected to the replaced disk before, its remaining connections from the handover stay exempt. A second model tester reproduced that. No fix was built: it must tell this guest's later connection from an earlier writer of the same identity, and a writer records no log index.
-  `ReplacedServerTest.fencesAMigratedServerFromItsOtherDiskAfterItHasReconnectedToOne` is expected to fail.
+- **Failed attempt.** The first fix missed a guest that had reconnected to the replaced disk, which a second model tester reproduced. A writer now records its log index, and one of the guest's identity counts if it follows the completion.
+  `ReplacedServerTest.fencesAMigratedServerFromItsOtherDiskAfterItHasReconnectedToOne` failed before.
 - **Tests.** `ReplacedServerTest.fencesAReplacedServerFromItsOtherDiskAlthoughItArrivedByAHandover`, seen to fail without the fix. `migratedServerKeepsItsOtherDiskAfterItReconnectsToOne` guards plain use.

@@ -123,7 +123,6 @@ final class ReplacedServerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the handover's own connections count", withExceptions = AssertionError.class)
     void fencesAMigratedServerFromItsOtherDiskAfterItHasReconnectedToOne() {
         connectAndWrite(0, FIRST_HOST, "@1");
         ClientConnection logDisk = migrateServer(1, SECOND_HOST);

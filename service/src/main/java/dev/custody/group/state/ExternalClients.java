@@ -32,7 +32,8 @@ public final class ExternalClients {
             @Stored("identity") String identity,
             @Stored("epoch") long epoch,
             @Stored("timeMillis") long timeMillis,
-            @Stored("hasEpoch") boolean hasEpoch) {
+            @Stored("hasEpoch") boolean hasEpoch,
+            @Stored("logIndex") long logIndex) {
         public ExternalClient toClient() {
             return new ExternalClient(connectionId, identity, epoch, false, null);
         }
@@ -120,7 +121,7 @@ public final class ExternalClients {
             if (diskNumber < 0) {
                 continue;
             }
-            var writer = new Writer(diskNumber, PEER_CONNECTION_ID, peerWriter.identity(), 0, 0, false);
+            var writer = new Writer(diskNumber, PEER_CONNECTION_ID, peerWriter.identity(), 0, 0, false, 0);
             if (peerWriter.isReplaced()) {
                 addReplacedWriter(writer);
             } else {
@@ -288,7 +289,7 @@ public final class ExternalClients {
         }
     }
 
-    void apply(GroupCommand.ExternalClientCommand command, CustodyRecord custody, @Nullable Layout layout) {
+    void apply(long index, GroupCommand.ExternalClientCommand command, CustodyRecord custody, @Nullable Layout layout) {
         long epoch = custody.epoch();
         switch (command) {
             case GroupCommand.RecordEpochClient(int diskNumber) -> epochClientDiskNumbers.add(diskNumber);
@@ -305,11 +306,12 @@ public final class ExternalClients {
                 if (identity != null) {
                     removeReplacedWriter(diskNumber, identity);
                     writers.put(
-                            diskNumber, new Writer(diskNumber, connectionId, identity, epoch, timeMillis, hasEpoch));
+                            diskNumber,
+                            new Writer(diskNumber, connectionId, identity, epoch, timeMillis, hasEpoch, index));
                 }
             }
             case GroupCommand.RecordRivalWriter(int diskNumber, long connectionId, String identity, long timeMillis) ->
-                addReplacedWriter(new Writer(diskNumber, connectionId, identity, epoch, timeMillis, false));
+                addReplacedWriter(new Writer(diskNumber, connectionId, identity, epoch, timeMillis, false, index));
             case GroupCommand.RemoveDiskWriter(long connectionId) ->
                 removeWriters(writer -> writer.connectionId() == connectionId);
             case GroupCommand.RecordPeerWriters(List<PeerWriter> reported) -> {

@@ -370,11 +370,11 @@ public final class GroupState {
         if (attachment.handoverConnectionId() == null) {
             return isClientFenced(attachment.diskNumber(), client);
         }
-        // A handover's target can share its identity with a replaced writer, so only its own connections count.
+        // A handover's target can share its identity with an earlier writer, so only the connections since the handover
+        // count.
         return externalClients != null
                 && externalClients.isReplacedOnOtherDisk(
-                        attachment.diskNumber(),
-                        writer -> handovers.sharesCompletion(attachment, writer.diskNumber(), writer.connectionId()));
+                        attachment.diskNumber(), writer -> handovers.sharesCompletion(attachment, writer));
     }
 
     /** Returns whether {@code client} may be a server that another one has replaced, or that used other content in the peer region. */
@@ -713,7 +713,7 @@ public final class GroupState {
             }
             case GroupCommand.ExternalClientCommand clientCommand -> {
                 externalClients = getExternalClients();
-                externalClients.apply(clientCommand, custody.current(), chain.getLayout());
+                externalClients.apply(index, clientCommand, custody.current(), chain.getLayout());
             }
             case GroupCommand.HandoverCommand handoverCommand -> handovers.apply(index, handoverCommand, this);
             case GroupCommand.ClaimDisk claim -> {

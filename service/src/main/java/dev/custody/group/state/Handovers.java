@@ -3,6 +3,7 @@ package dev.custody.group.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.rpc.Attachment;
+import dev.custody.group.rpc.ExternalClient;
 import dev.custody.mirror.Layout;
 import dev.custody.model.HandoverStatus;
 import dev.custody.model.HandoverStatus.Phase;
@@ -86,12 +87,16 @@ public final class Handovers {
         return target != null && target.connectionId() == connectionId ? target.logIndex() : FENCED_INDEX;
     }
 
-    /** Returns whether {@code connectionId} to {@code diskNumber} is a target of the completed handover that admitted {@code attachment}. */
-    boolean sharesCompletion(Attachment attachment, int diskNumber, long connectionId) {
-        Handover.Target target = completedTargets.get(diskNumber);
+    /** Returns whether {@code writer} is a target of the completed handover that admitted {@code attachment}, or that client's later connection. */
+    boolean sharesCompletion(Attachment attachment, ExternalClients.Writer writer) {
+        Handover.Target target = completedTargets.get(writer.diskNumber());
+        ExternalClient client = attachment.client();
         return target != null
-                && target.connectionId() == connectionId
-                && target.logIndex() == resolveAttachIndex(attachment);
+                && target.logIndex() == resolveAttachIndex(attachment)
+                && (target.connectionId() == writer.connectionId()
+                        || (client != null
+                                && writer.logIndex() > target.logIndex()
+                                && writer.identity().equals(client.identity())));
     }
 
     void apply(long index, GroupCommand.HandoverCommand command, GroupState state) {
