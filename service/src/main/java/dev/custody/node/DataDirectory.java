@@ -63,7 +63,10 @@ final class DataDirectory implements Closeable {
             }
             Identity identity = readIdentity(path);
             repairIdentityFile(path.resolve(IDENTITY_FILE), identity);
-            repairIdentityFile(path.resolve(IDENTITY_COPY_FILE), identity);
+            // If the files have different region IDs, only bindToRegion can tell which is intact.
+            if (identity.regionId() == null || findCopiedRegionId(path) == null) {
+                repairIdentityFile(path.resolve(IDENTITY_COPY_FILE), identity);
+            }
             return new DataDirectory(path, lockChannel, identity);
         } catch (IOException | RuntimeException failure) {
             lockChannel.close();
@@ -74,12 +77,16 @@ final class DataDirectory implements Closeable {
     /** Records the region's ID on first contact. Data of another region with the same name must never be served. */
     void bindToRegion(UUID regionId) {
         UUID boundRegionId = identity.regionId();
+        var boundIdentity = new Identity(FORMAT_VERSION, identity.node(), identity.region(), regionId);
         if (boundRegionId == null) {
-            var boundIdentity = new Identity(FORMAT_VERSION, identity.node(), identity.region(), regionId);
             YamlFiles.write(path.resolve(IDENTITY_FILE), boundIdentity);
             YamlFiles.write(path.resolve(IDENTITY_COPY_FILE), boundIdentity);
             identity = boundIdentity;
-        } else if (!boundRegionId.equals(regionId)) {
+        } else if (boundRegionId.equals(regionId) || regionId.equals(findCopiedRegionId(path))) {
+            repairIdentityFile(path.resolve(IDENTITY_FILE), boundIdentity);
+            repairIdentityFile(path.resolve(IDENTITY_COPY_FILE), boundIdentity);
+            identity = boundIdentity;
+        } else {
             throw createRefusal(
                     path,
                     "belongs to region_id=%s, but zookeeper_members hold region_id=%s; check zookeeper_members and their disks"
@@ -168,6 +175,15 @@ final class DataDirectory implements Closeable {
                                 .formatted(failure.getMessage(), copyFailure.getMessage()),
                         failure);
             }
+        }
+    }
+
+    private static @Nullable UUID findCopiedRegionId(Path path) {
+        try {
+            return YamlFiles.read(path.resolve(IDENTITY_COPY_FILE), Identity.class)
+                    .regionId();
+        } catch (InvalidFileException _) {
+            return null;
         }
     }
 

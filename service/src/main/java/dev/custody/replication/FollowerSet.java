@@ -586,7 +586,8 @@ final class FollowerSet {
             return null;
         }
         boolean listed = placement.replicas().contains(context.localNode().name());
-        return !listed || isHandoverCheap(successor) ? successor : null;
+        // The log of a replacement begins at its image, so the node that it has replaced could not catch up from it.
+        return !listed || (isHandoverCheap(successor) && !Placements.lacksUnreadNode(placement)) ? successor : null;
     }
 
     private boolean isHandoverCheap(NodeId successor) {

@@ -126,6 +126,13 @@ final class Placements {
         return listNames(members.stream().filter(NodeId::namesBoot).toList()).containsAll(placement.replicas());
     }
 
+    /** Returns whether a node that may have the only intact copy of some data is not in sync. */
+    static boolean lacksUnreadNode(Placement placement) {
+        return placement.recovery().listUnreadNodes().stream()
+                .anyMatch(name -> placement.inSync().stream()
+                        .noneMatch(member -> member.namesBoot() && member.name().equals(name)));
+    }
+
     /** Orders nodes as the controller lists them, followed by those that it no longer lists. */
     static Comparator<NodeId> orderByPreference(Placement placement) {
         return Comparator.<NodeId>comparingInt(node -> {

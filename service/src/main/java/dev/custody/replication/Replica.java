@@ -354,10 +354,8 @@ final class Replica {
 
     /** Followers retain the log too, because one of them may be the primary when the absent replica returns. */
     private void updateLogRetention() {
-        boolean lacksUnreadNode = placement.recovery().listUnreadNodes().stream()
-                .anyMatch(name -> placement.inSync().stream()
-                        .noneMatch(member -> member.namesBoot() && member.name().equals(name)));
-        copy.setLogRetained(lacksUnreadNode || !Placements.coversReplicas(placement, placement.inSync()));
+        copy.setLogRetained(
+                Placements.lacksUnreadNode(placement) || !Placements.coversReplicas(placement, placement.inSync()));
     }
 
     private LogComparison getComparison() {

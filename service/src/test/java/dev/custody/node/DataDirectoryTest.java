@@ -13,6 +13,7 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataDirectoryTest {
     @TempDir
@@ -66,6 +67,45 @@ class DataDirectoryTest {
             try (DataDirectory directory = DataDirectory.open(path, "n1", "north")) {
                 assertThat(directory.findRegionId()).isEqualTo(regionId);
             }
+        }
+    }
+
+    @Test
+    void repairsEitherIdentityFileWithAFlippedRegionId() throws IOException {
+        UUID regionId = new UUID(1, 1);
+        try (DataDirectory directory = DataDirectory.open(path, "n1", "north")) {
+            directory.bindToRegion(regionId);
+        }
+        String content = Files.readString(path.resolve("identity.json"));
+
+        for (String fileName : List.of("identity.json", "identity-copy.json")) {
+            Files.writeString(path.resolve(fileName), content.replace(regionId.toString(), new UUID(1, 3).toString()));
+
+            try (DataDirectory directory = DataDirectory.open(path, "n1", "north")) {
+                assertThatThrownBy(() -> directory.bindToRegion(new UUID(2, 2)))
+                        .hasMessageContaining("belongs to region_id");
+                directory.bindToRegion(regionId);
+                assertThat(directory.findRegionId()).isEqualTo(regionId);
+            }
+            assertThat(path.resolve("identity.json")).hasContent(content);
+            assertThat(path.resolve("identity-copy.json")).hasContent(content);
+        }
+    }
+
+    /** A ZooKeeper member halts if this ID differs from that of the other members. */
+    @Test
+    @ExpectedToFail(value = "identity.json takes precedence until bindToRegion", withExceptions = AssertionError.class)
+    void reportsNoFlippedRegionIdBeforeFirstContact() throws IOException {
+        UUID regionId = new UUID(1, 1);
+        UUID flippedId = new UUID(1, 3);
+        try (DataDirectory directory = DataDirectory.open(path, "n1", "north")) {
+            directory.bindToRegion(regionId);
+        }
+        Path file = path.resolve("identity.json");
+        Files.writeString(file, Files.readString(file).replace(regionId.toString(), flippedId.toString()));
+
+        try (DataDirectory directory = DataDirectory.open(path, "n1", "north")) {
+            assertThat(directory.findRegionId()).isNotEqualTo(flippedId);
         }
     }
 

@@ -483,6 +483,35 @@ class RepairTest extends GroupFixture {
         assertEquals(List.of(), getPrimaryLog().listDamagedNodes());
     }
 
+    @Test
+    void replacedNodeSuppliesALostBlockAlthoughItsReplacementIsPreferred() {
+        byte[] block = readBlock("n1", 1);
+        replaceOnlyHolderOfIntactBlock(List.of("n4", "n1", "n2"));
+
+        startNodes("n3");
+        runForSeconds(180);
+
+        assertTrue(Stream.of("n1", "n2", "n4").allMatch(name -> holdsBlock(name, 1, block)));
+        assertEquals(List.of("n4", "n1", "n2"), getPlacement().listHolders());
+        assertEquals("n4", getPlacement().primary().name());
+    }
+
+    @Test
+    @ExpectedToFail(value = "the log of n4 begins after the end of n3's", withExceptions = AssertionError.class)
+    void replacedNodeSuppliesALostBlockAfterAFailoverToItsReplacement() {
+        byte[] block = readBlock("n1", 1);
+        replaceOnlyHolderOfIntactBlock(List.of("n4", "n1", "n2"));
+        cutPower("n1");
+        runForSeconds(10);
+        startNodes("n1");
+        runForSeconds(10);
+
+        startNodes("n3");
+        runForSeconds(180);
+
+        assertTrue(holdsBlock("n4", 1, block));
+    }
+
     /** The absence of n4 keeps n3 among the former replicas. */
     @Test
     void wipedFormerReplicaIsNotRecordedAgainForALostBlock() {
@@ -517,11 +546,15 @@ class RepairTest extends GroupFixture {
 
     /** Damages block 1 on n1 and n2 while n3 is down, and replaces n3 with n4. */
     private void replaceOnlyHolderOfIntactBlock() {
+        replaceOnlyHolderOfIntactBlock(List.of("n1", "n2", "n4"));
+    }
+
+    private void replaceOnlyHolderOfIntactBlock(List<String> replicaNames) {
         runForSeconds(30);
         cutPower("n3");
         region.commitWrites(groupId, 1);
         Stream.of("n1", "n2").forEach(name -> flipStoredBlock(region.getNode(name), 1));
-        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
+        region.getCatalog().setReplicas(groupId, replicaNames);
         runForSeconds(120);
     }
 
