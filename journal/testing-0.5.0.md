@@ -122,7 +122,7 @@ Three new testers found seven bugs, all from directed cases. One was a loss that
 | Hung disks, thinning on volumes that filled, old ZooKeeper media, and managed servers under faults | 21 commands; 26 stepped hours; 4 rollbacks; 101 instances | No lost write. One group ended without an active region, probably after a `superseded` takeover that the script did not repeat |
 
 Three attackers of the next fixes found four regressions, none of which loses data. [One](bugs/successor-counts-as-fenced.md) is partly fixed.
-Three stay open with a way out, because each old bug was worse: [a failback's silent fence](bugs/failback-fences-host-silently.md), [a stalled reseed](bugs/reseed-stalls-at-restored-lost-block.md) and [a stalled repair](bugs/wiped-former-replica-blocks-repair.md).
+Three stay open with a way out, because each old bug was worse: [a failback's silent fence](bugs/failback-fences-host-silently.md), [a stalled reseed](bugs/reseed-stalls-at-restored-lost-block.md) and [a stalled repair](bugs/wiped-former-replica-blocks-repair.md). The first and the last were fixed later.
 Only read: the fixes of a flipped CRC32C, of the two bad sectors and of the idle time.
 
 ### Tests that failed now and then
@@ -133,15 +133,16 @@ Only read: the fixes of a flipped CRC32C, of the two bad sectors and of the idle
 | `BulkBackupsIT` | The product: a copy arrived between the reads of a deletion's preview |
 | `ResyncPriorityIT` | The product, probably: a burst of receipts tripled the link's window. A pause reproduced that, but not the failed assertion |
 | `ApiIT.nextControllerContinuesWithQueuedGroups` | The test: at a load average of 140, two nodes reconnected between the listing that it awaited and the one that it checked. It now checks the first |
+| `RecoveryIT` | The test: [it killed a primary during the mirror's commands](bugs/recovery-test-killed-mirroring-primary.md) |
 | `ResyncReportsIT` on 2 cores | Not found |
 
 A tester found that the new cases of `clientThatThePeerHasFencedCannotFollowAFailback` waited 10 s before their write. They now write both at once and after that wait.
 A further tester found the changes to `ApiIT` and `PointThinningTest` as strict, and the old assertions wrong.
 Of the 156 planted bugs that `./test` chooses from, 155 were caught on e01f220c, most in one JVM and without an unpatched control. The other now names a directed test.
 
-## The repeated check (c0e3bd11)
+## The check of c0e3bd11
 
-That commit has the last change to the service. Each load ran once, at a load average of about 100.
+Each load ran once, at a load average of about 100.
 
 | Load | Size | Result |
 |---|---|---|
@@ -196,21 +197,41 @@ Forwarded reads were slower in all six pairs, by 3 to 30%. The cause was not exa
 The stand-down of about 11 s, which had been seen once, is frequent on an idle machine. Three runs on a busy one (fb3c4bde), which kept their logs, stood down in 2.1 to 3.9 s.
 The final code had the stall in all three runs, so the change of the link's window may make it likelier. That was not measured by itself.
 
+## Tests of af2e928b, and of the fixes that followed
+
+Three new testers found 23 bugs, all from directed cases. Nine let a former client write, and one erased a later drill. Several had been listed as leads, and never run.
+A fourth round of directed tests thus found more than the third, so the fences across regions are probably not exhausted.
+
+| Load | Size | Result |
+|---|---|---|
+| Two checked histories, on 3 + 3 and 5 + 5 nodes | 13 minutes, 39,762 writes, 85 takeovers | No violation. All 2,100 writes beyond the RPO were followed by a status with the suspension `cut` |
+| Region restarts and recoveries during splits, resyncs and failovers | 9 cases, over 68,000 writes | No lost write. None produced a kept copy |
+| Nine QEMU clients with forced disconnections; managed servers with hooks | 94,495 and 20,277 writes, 32 node faults | No error or lost write |
+| An upgrade with drains and a wipe; drains and read errors on full volumes | 307 and 904 checked writes | No difference |
+
+A disk that is hot-plugged with a new instance number does cancel a pending handover, as the manual says.
+
+Three attackers of the fixes found nine more. Three were regressions of one fence change, and six were cases that a fix had missed. Fixing the tester's exact case was the usual mistake:
+the same disk but not the server's others, the same drill but not another, a lost block but not a damaged range.
+A model that had not written them found the changes to `RecoveryIT`, `RepairTest` and the writers' and commands' tests as strict as before.
+An in-place edit of the planted bugs turned their nine symbolic links into files, which a tester noticed.
+
+The whole test suite passed on af2e928b at load averages of up to 240, where the process tests took as long as in the run that `RecoveryIT` had failed. One passing run therefore says little about a race of a few hundred milliseconds.
+
 ## Leads
 
 [`leads-0.5.0/`](leads-0.5.0/) has the result of each earlier lead. Nobody has run these, unless a table there says so:
 
-- A planned failover may lose the fences of instance numbers and of removed disks, for a client without `@EPOCH`. A resync within 3 s of a change of primary may fence no host.
-- One reconnecting client may be fenced as its own rival after two path faults within 30 s (`WriterRegistration.findRival`).
-- A disk that is hot-plugged with a new instance number may cancel a pending handover. An old group whose dependency was deleted may start a minute late.
-- A repeated `hold` may undo a later `unhold --region`.
+- Cancelling an undeclared handover may fence nothing if one disk shares the source's higher number. A failover may drop the stale entry of a recovery with data loss. Removing the last managed server may run no hook.
+- An old group whose dependency was deleted may start a minute late.
+- `backup changes` compares with a half-copied fork, and listed 44 MiB after a write of 4 KiB (seen once). A takeover from a reseed's backup removed an incomplete disk without saying so (seen once).
+- `status` warns of no unavailable drill, and waits about 2 s for one (seen once). A missing `identity.json` is refused although its copy is intact.
 - Two manual points had no second copy for 2 minutes on nearly full volumes, while their condition was `ok` (seen once).
 - A replica that refuses an image is told to overwrite the block, which cannot help while a point retains it.
-- A bad sector in `identity.json` may block a node's start. A discard for space may delete an out-of-sync replica's only intact block. A member with a hung disk may count in `3/3`.
+- A discard for space may delete an out-of-sync replica's only intact block. A member with a hung disk may count in `3/3`.
 - A drain or a move between racks may fill its target, and move the replica again (seen once).
 - With `unreadNodes` set and a lasting lost block, the primary may read the whole group again and again. A named replica that is the only survivor may send no image to an outdated holder.
-- `group recover --lost` says "loses nothing" when only copies that `group rebuild` has named remain (seen once).
 - The bound on the witness's silence also applies to `hold` groups, which may then need an operator needlessly.
 - A round trip of 1.4 s limits the link to about 0.2 MB/s (seen once, before and after the window's fix). A duplicated browser tab may use a refresh token twice.
 - Managed servers paused for up to 24.5 s in a rolling upgrade (seen once).
-- Not tried at all: a target's failure during a drain onto full volumes, a takeover during the copy of a `from:` disk, and read errors together with full volumes.
+- Not tried at all: bad sectors on two full replicas, `node remove` under faults, and damage during an upgrade.
