@@ -306,6 +306,23 @@ final class HandoverTargetsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the highest number claims all the disks", withExceptions = AssertionError.class)
+    void targetOfAnExpiredHandoverKeepsItsConnectedDiskWithALowerNumber() {
+        connectDisk(0, "@1/5");
+        connectLogDisk(0, "@1/6");
+        declareHandover(1, null);
+        connectDisk(1, "@1/8").closeSocket();
+        connectLogDisk(1, "@1/9").closeSocket();
+        pair.scheduler.runFor(Duration.ofMinutes(3));
+        ClientConnection targetDisk = connectDisk(1, "@1/8");
+        assertThat(targetDisk.writeByte(0)).isNull();
+
+        assertThat(connectLogDisk(1, "@1/9").writeByte(0)).isNull();
+
+        assertThat(targetDisk.writeByte(0)).isNull();
+    }
+
+    @Test
     void declaredTargetThatFirstAttachesAfterTheExpiryIsRefused() {
         GuestConnections source = connectGuest(0, "@1/7");
         declareHandover(1, 8L);

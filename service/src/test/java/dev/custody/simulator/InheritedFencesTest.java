@@ -73,6 +73,21 @@ final class InheritedFencesTest {
     }
 
     @Test
+    void inheritedWriterIsFencedAfterATakeoverAndARestoreInPlace() {
+        String backupId =
+                completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId();
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        completeJob(south, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
+
+        assertThat(new ClientConnection(south, 1, SUCCESSOR_HOST, "@4").writeByte(0))
+                .isNull();
+
+        assertThat(new ClientConnection(south, 0, FORMER_HOST, "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
     void readerDoesNotMakeThePeerInheritAWriterWithAnEpoch() {
         north.clearAttachments(GROUP_NAME);
         assertThat(new ClientConnection(north, 0, TOOL_HOST, "@1").writeByte(0)).isNull();
@@ -100,6 +115,22 @@ final class InheritedFencesTest {
         assertThat(new ClientConnection(north, 0, FORMER_HOST, "").writeByte(0)).isNull();
     }
 
+    @Test
+    void replacedWriterStaysFencedFromADiskThatItHasNotAttachedSinceAFailover() {
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        ExportName logDisk = ExportName.parseName(GROUP_NAME + "/log");
+        assertThat(new ClientConnection(south, 0, FORMER_HOST, null, logDisk).writeByte(0))
+                .isNull();
+        north.clearAttachments(GROUP_NAME);
+        ExportName guardedLogDisk = ExportName.parseName(GROUP_NAME + "/log@2");
+        assertThat(new ClientConnection(south, 1, SUCCESSOR_HOST, null, guardedLogDisk).writeByte(0))
+                .isNull();
+
+        failBack();
+
+        assertThat(new ClientConnection(north, 0, FORMER_HOST, "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
     private void failBack() {
         north.clearAttachments(GROUP_NAME);
         pair.scheduler.runFor(Duration.ofSeconds(10));
@@ -122,5 +153,23 @@ final class InheritedFencesTest {
         assertThat(new ClientConnection(south, 0, FORMER_HOST, "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
         assertThat(new ClientConnection(south, 1, SUCCESSOR_HOST, "").writeByte(0))
                 .isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a creation's result omits the peer's hosts", withExceptions = AssertionError.class)
+    void forcedCreationInTheOtherRegionAdmitsOrNamesTheHostOfAFormerClient() {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        pair.runJob(north, JobAction.DELETE_GROUP);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        var result = south.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false, null, true))
+                .result();
+
+        assertThat(result.outcome()).isEqualTo(Outcome.DONE);
+        pair.awaitMirrored(south, GROUP_NAME);
+        DiskError error = new ClientConnection(south, 0, FORMER_HOST, "").writeByte(0);
+        assertThat(error == null || result.message().contains(FORMER_HOST))
+                .as("error=%s, message='%s'", error, result.message())
+                .isTrue();
     }
 }

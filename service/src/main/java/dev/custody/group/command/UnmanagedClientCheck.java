@@ -5,8 +5,10 @@ import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.AttachmentQueries;
 import dev.custody.group.rpc.RegionAttachments;
+import dev.custody.group.state.ExternalClients;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.RequestTable;
+import dev.custody.mirror.PeerWriter;
 import dev.custody.model.NameLists;
 import dev.custody.model.RefusalReason;
 import java.util.HashSet;
@@ -123,8 +125,12 @@ public final class UnmanagedClientCheck {
 
     /** Returns a clause that names the hosts which a restore in place fences, or an empty string. */
     static String formatPeerHostWarning(PrimaryContext context) {
-        List<String> hosts =
-                context.getProposed().getExternalClients().getPeerHosts().all();
+        ExternalClients clients = context.getProposed().getExternalClients();
+        List<String> hosts = Stream.concat(
+                        clients.getPeerHosts().all().stream(),
+                        clients.getPeerWriters().stream().map(PeerWriter::getHost))
+                .distinct()
+                .toList();
         return hosts.isEmpty()
                 ? ""
                 : context.getRules()

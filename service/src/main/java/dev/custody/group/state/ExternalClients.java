@@ -84,45 +84,42 @@ public final class ExternalClients {
                                 layout.diskNames().get(writer.diskNumber()),
                                 writer.identity(),
                                 !writer.equals(writers.get(writer.diskNumber())))),
-                        streamFencedDisks(writer, layout, entries)
+                        streamFencedDisks(writer, layout)
                                 .map(diskName -> new PeerWriter(diskName, writer.identity(), true))))
                 .distinct()
                 .toList();
     }
 
     /** The peer learns of no successor with {@code @EPOCH}, so a replaced writer counts as replaced on all its server's disks. */
-    private Stream<String> streamFencedDisks(Writer writer, Layout layout, UnguardedWriters entries) {
-        return writer.equals(writers.get(writer.diskNumber()))
-                ? Stream.empty()
-                : streamAttachedDisks(writer, layout, entries);
+    private Stream<String> streamFencedDisks(Writer writer, Layout layout) {
+        return writer.equals(writers.get(writer.diskNumber())) ? Stream.empty() : streamServerDisks(writer, layout);
     }
 
     /** A writer may have reconnected, or followed a failover, and only read since. {@link #listArrivedFencedHosts} has the inherited replaced ones. */
     private boolean hasEntryOfHost(Writer writer, Layout layout, UnguardedWriters entries) {
         return !writer.hasEpoch()
                 && (writer.connectionId() != PEER_CONNECTION_ID || writer.equals(writers.get(writer.diskNumber())))
-                && streamAttachedDisks(writer, layout, entries).findAny().isPresent();
+                && streamServerDisks(writer, layout)
+                        .flatMap(name -> entries.listHostsOfDisk(name, _ -> false).stream())
+                        .anyMatch(writer.toClient()::hasHost);
     }
 
-    /** Returns the disks of the writer's server for which its host has an entry. */
-    private static Stream<String> streamAttachedDisks(Writer writer, Layout layout, UnguardedWriters entries) {
+    private static Stream<String> streamServerDisks(Writer writer, Layout layout) {
         String writtenName = layout.diskNames().get(writer.diskNumber());
         return layout.spec().servers().stream()
                 .filter(server -> server.listDiskNames().contains(writtenName))
-                .flatMap(server -> server.listDiskNames().stream())
-                .filter(name ->
-                        entries.listHostsOfDisk(name, _ -> false).stream().anyMatch(writer.toClient()::hasHost));
+                .flatMap(server -> server.listDiskNames().stream());
     }
 
-    /** Such a writer may follow its address, but not once another client has written its disk. Its epoch of 0 fences no {@code @EPOCH}. */
-    void inheritPeerWriters(Layout layout) {
+    /** Such a writer may follow its address to the peer's content, until another client has written its disk. Its epoch of 0 fences no {@code @EPOCH}. */
+    void inheritPeerWriters(Layout layout, boolean hasPeerContent) {
         for (PeerWriter peerWriter : peerWriters) {
             int diskNumber = layout.diskNames().indexOf(peerWriter.diskName());
             if (diskNumber < 0) {
                 continue;
             }
             var writer = new Writer(diskNumber, PEER_CONNECTION_ID, peerWriter.identity(), 0, 0, false, 0);
-            if (peerWriter.isReplaced()) {
+            if (peerWriter.isReplaced() || !hasPeerContent) {
                 addReplacedWriter(writer);
             } else {
                 writers.put(diskNumber, writer);

@@ -629,8 +629,8 @@ public final class GroupState {
             unguardedWriters.recordTakeover(findPeerClientsAtTakeover());
         }
         applyCommand(index, command, editor);
-        if (isContentReplaced && command instanceof GroupCommand.TakeOver && chain.getLayout() != null) {
-            getExternalClients().inheritPeerWriters(chain.getLayout());
+        if (isContentReplaced && chain.getLayout() != null) {
+            getExternalClients().inheritPeerWriters(chain.getLayout(), command instanceof GroupCommand.TakeOver);
         }
         boolean cancelsPurges = command instanceof GroupCommand.Seal && backups.cancelPurges(forkLayout);
         if (cancelsPurges
