@@ -213,7 +213,12 @@ A disk that is hot-plugged with a new instance number does cancel a pending hand
 
 Three attackers of the fixes found nine more. Three were regressions of one fence change, and six were cases that a fix had missed. Fixing the tester's exact case was the usual mistake:
 the same disk but not the server's others, the same drill but not another, a lost block but not a damaged range.
+Two attackers of the corrections found seven more: four losses that the earlier code had too, and three regressions that fence needlessly. Two of those losses are fixed.
+Each of the three rounds of fixes to the fences thus made new needless fences, and left a neighbouring loss. The fences infer a client's cache from addresses and closed connections, case by case, and no model checks those rules together.
+The fixes of replaced nodes' ranges, of a flipped identity and of `drill stop --all` were only read.
+
 A model that had not written them found the changes to `RecoveryIT`, `RepairTest` and the writers' and commands' tests as strict as before.
+On 4fe45618, 54 of the 308 reproduction scripts ran: all of `writers/`, `damage/` and `recovery/`, and 14 of `loss/`. Three were adapted copies. All held except `region_recover_skips_added_node`.
 An in-place edit of the planted bugs turned their nine symbolic links into files, which a tester noticed.
 
 The whole test suite passed on af2e928b at load averages of up to 240, where the process tests took as long as in the run that `RecoveryIT` had failed. One passing run therefore says little about a race of a few hundred milliseconds.

@@ -73,6 +73,28 @@ final class InheritedFencesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a restore fences only the written disks", withExceptions = AssertionError.class)
+    void inheritedWriterIsFencedFromItsOtherDiskAfterARestoreInPlace() {
+        ExportName logDisk = ExportName.parseName(GROUP_NAME + "/log");
+        var reader = new ClientConnection(north, 0, FORMER_HOST, null, logDisk);
+        reader.readByte(0);
+        reader.closeSocket();
+        String backupId =
+                completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId();
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        completeJob(south, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
+
+        ExportName guardedLogDisk = ExportName.parseName(GROUP_NAME + "/log@4");
+        assertThat(new ClientConnection(south, 1, SUCCESSOR_HOST, null, guardedLogDisk).writeByte(0))
+                .isNull();
+
+        assertThat(new ClientConnection(south, 0, FORMER_HOST, null, logDisk).writeByte(0))
+                .isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
     void inheritedWriterIsFencedAfterATakeoverAndARestoreInPlace() {
         String backupId =
                 completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId();
@@ -85,6 +107,25 @@ final class InheritedFencesTest {
                 .isNull();
 
         assertThat(new ClientConnection(south, 0, FORMER_HOST, "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a report removes the peer's cleared writer", withExceptions = AssertionError.class)
+    void restoreDuringACutAdmitsAClearedHostWhoseClientHasSentDisconnect() {
+        String backupId =
+                completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId();
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        var client = new ClientConnection(south, 0, FORMER_HOST, "");
+        assertThat(client.writeByte(0)).isNull();
+        north.clearAttachments(GROUP_NAME);
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        pair.cutLink();
+        client.sendDisconnect();
+        JobTarget target = JobTarget.selectBackup(backupId).withUnreachablePeerAllowed(true);
+
+        completeJob(south, JobAction.RESTORE_IN_PLACE, target);
+
+        assertThat(new ClientConnection(south, 0, FORMER_HOST, "").writeByte(0)).isNull();
     }
 
     @Test
@@ -113,6 +154,22 @@ final class InheritedFencesTest {
         successor.sendDisconnect();
 
         assertThat(new ClientConnection(north, 0, FORMER_HOST, "").writeByte(0)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a writer with the same identity ends the fence", withExceptions = AssertionError.class)
+    void fenceOfARestoreOutlastsAWriteWithAnEpochFromTheSameHost() {
+        String backupId =
+                completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId();
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        completeJob(south, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
+
+        assertThat(new ClientConnection(south, 1, FORMER_HOST, "@4").writeByte(0))
+                .isNull();
+
+        assertThat(new ClientConnection(south, 0, FORMER_HOST, "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
     }
 
     @Test
