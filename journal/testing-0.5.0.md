@@ -134,6 +134,7 @@ Only read: the fixes of a flipped CRC32C, of the two bad sectors and of the idle
 | `ResyncPriorityIT` | The product, probably: a burst of receipts tripled the link's window. A pause reproduced that, but not the failed assertion |
 | `ApiIT.nextControllerContinuesWithQueuedGroups` | The test: at a load average of 140, two nodes reconnected between the listing that it awaited and the one that it checked. It now checks the first |
 | `RecoveryIT` | The test: [it killed a primary during the mirror's commands](bugs/recovery-test-killed-mirroring-primary.md) |
+| `FullDiskIT` | Not found: [a replica needed a full image](bugs/restart-on-full-volumes-discards-replica.md), once at a load average of 240 |
 | `ResyncReportsIT` on 2 cores | Not found |
 
 A tester found that the new cases of `clientThatThePeerHasFencedCannotFollowAFailback` waited 10 s before their write. They now write both at once and after that wait.
@@ -220,6 +221,10 @@ The fixes of replaced nodes' ranges, of a flipped identity and of `drill stop --
 A model that had not written them found the changes to `RecoveryIT`, `RepairTest` and the writers' and commands' tests as strict as before.
 On 4fe45618, 54 of the 308 reproduction scripts ran: all of `writers/`, `damage/` and `recovery/`, and 14 of `loss/`. Three were adapted copies. All held except `region_recover_skips_added_node`.
 An in-place edit of the planted bugs turned their nine symbolic links into files, which a tester noticed.
+
+On 4fe45618, a tester who wrote no fix recorded 30.3 minutes under 222 node faults and 130 cuts, with 95,619 writes. It found no lost write or wrong read, and its checker detected 40 planted violations.
+One of its four histories had 299 violations of availability, all in one documented stall: two disks were rolled back to before a group existed, and it waited 5 minutes for `group recover`.
+The rolling upgrade, the brief's two loads and the cost benchmarks were not repeated after c0e3bd11.
 
 The whole test suite passed on af2e928b at load averages of up to 240, where the process tests took as long as in the run that `RecoveryIT` had failed. One passing run therefore says little about a race of a few hundred milliseconds.
 
