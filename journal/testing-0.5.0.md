@@ -224,6 +224,7 @@ An in-place edit of the planted bugs turned their nine symbolic links into files
 
 On 4fe45618, a tester who wrote no fix recorded 30.3 minutes under 222 node faults and 130 cuts, with 95,619 writes. It found no lost write or wrong read, and its checker detected 40 planted violations.
 One of its four histories had 299 violations of availability, all in one documented stall: two disks were rolled back to before a group existed, and it waited 5 minutes for `group recover`.
+On 18291be7, which has the last fix, another tester recorded 30.1 minutes under 132 node faults and 132 cuts, with 63,107 writes, and found no violation. Neither run had full volumes or a witness.
 The rolling upgrade, the brief's two loads and the cost benchmarks were not repeated after c0e3bd11.
 
 The whole test suite passed on af2e928b at load averages of up to 240, where the process tests took as long as in the run that `RecoveryIT` had failed. One passing run therefore says little about a race of a few hundred milliseconds.
