@@ -7,4 +7,5 @@
 - **Rejected.** Ending the exemption at the completion would fence a guest for a replaced writer that merely shares its identity.
 - **Failed attempt.** The first fix missed a guest that had reconnected to the replaced disk, which a second model tester reproduced. A writer now records its log index, and one of the guest's identity counts if it follows the completion.
   `ReplacedServerTest.fencesAMigratedServerFromItsOtherDiskAfterItHasReconnectedToOne` failed before.
+- **Cost.** One more stored field for each writer. A migrated guest is now fenced like any other replaced server.
 - **Tests.** `ReplacedServerTest.fencesAReplacedServerFromItsOtherDiskAlthoughItArrivedByAHandover`, seen to fail without the fix. `migratedServerKeepsItsOtherDiskAfterItReconnectsToOne` guards plain use.
